@@ -18,7 +18,17 @@ The proofs show that the cluster must serve, since a plain power cut leaves the 
 | Doubt after every leadership that is not seamless | Not built. It needs no new bit, but with one store dead, each restart of another would raise a doubt, though the third has run on and knows the answer |
 | Doubt after a **blind** leadership, none of whose voters had run on | Taken. The bit is in the leadership's id, so the lineage carries it to every later leader |
 
-The last leaves one case: a member and the witnesses go back together, and the member that runs on was out of sync. The promises list it.
+The last left one case: a member and the witnesses go back together, and the member that runs on was out of sync. That member cannot tell by itself, since to it a cut looks like its leader's restart.
+Only the witnesses can, so they must have run on too. A witness now says that it has restarted until a leader has brought it up to date, and a proof that rests on such witnesses is **shaky** and makes the next leadership blind.
+
+| A witness counts again | Why not, or why |
+|---|---|
+| Once it has been up for longer than the member has lacked a leader | A suspended machine's clock stops |
+| With the first record that it gets | A leader that was paused, and replaced meanwhile, offers an old one |
+| When a leader names its start, after a majority has confirmed that leader | Taken. It costs one round and one call for each start |
+
+A paused leader also showed that no election need happen at all: the member that went back simply followed it again. So a shaky proof raises the term. Each half has a planted bug.
+The cold store has no starts, so a bucket that is put back with a member is still outside the promises. The models do not have this rule.
 
 `model/doubts.pml` has 8,086 states. It fails if the doubt ends when the third member is heard and not when its tail is salvaged, if the next leader forgets it, if a clash is dropped, or if a page takes its points before its doubts.
 

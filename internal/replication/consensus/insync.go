@@ -27,10 +27,31 @@ type recorder struct {
 
 func (r *Replica) caller() insync.Caller {
 	h := r.host
-	return insync.Caller{
+	caller := insync.Caller{
 		Runtime: h.Runtime, Endpoint: h.Endpoint, Node: h.Name, Group: r.Group, Replica: r.ID, Listed: r.prover.listed,
 		Cold: h.ColdWitness,
 	}
+	if r.Group != cluster.ControlGroup {
+		caller.CurrentRecord = r.recorder.currentRecord
+	}
+	return caller
+}
+
+// currentRecord is insync.Caller.CurrentRecord.
+func (c *recorder) currentRecord() (record witness.Record, leads bool) {
+	r := c.r
+	var gate *insync.Gate
+	var round, term uint64
+	r.drive(func() {
+		if gate = c.gate; gate != nil {
+			round, term = r.rounds.want(), r.hard.Term
+		}
+	})
+	if gate == nil || r.confirm(round, term, sched.After(r.host.Runtime, insync.Timeout(2))) != nil {
+		return record, false
+	}
+	r.locked(func() { record, leads = gate.Record(), c.gate == gate })
+	return record, leads && record.Term != 0
 }
 
 // places returns where the group's members and some witnesses are, as far as the node's view says.

@@ -33,7 +33,9 @@ func (r *Replica) beginLeadership(ready raft.Ready) {
 func (r *Replica) leadershipID(term, first uint64) []byte {
 	random, ranOn := r.host.Runtime.Rand(), r.lineage.Lists(r.following)
 	const veryFirst = 2
-	if !ranOn && r.election.watched != term && first > veryFirst && r.host.view.Load().Format >= cluster.FormatDoubts {
+	noneRanOn := !ranOn && r.election.watched != term
+	shaky := r.prover.shaky() || r.election.shaken == term
+	if (noneRanOn || shaky) && first > veryFirst && r.host.view.Load().Format >= cluster.FormatDoubts {
 		return durable.BlindLeadershipID(random)
 	}
 	return durable.LeadershipID(random, ranOn && r.election.unwatched != term)
@@ -66,10 +68,8 @@ func (r *Replica) lineageFor(m *pb.Message) durable.Lineage {
 // vet reports whether a message may be taken. A replica follows a leader only once it has seen that the leader's
 // log continues its own, and stands aside if it does not, or if that can no longer be told.
 func (r *Replica) vet(m *pb.Message, leader remark) bool {
-	if granted := m.GetType() == pb.MsgVoteResp && !m.GetReject(); granted && r.lineage.Lists(leader.following) {
-		r.election.watched = max(r.election.watched, m.GetTerm())
-	} else if granted {
-		r.election.unwatched = max(r.election.unwatched, m.GetTerm())
+	if m.GetType() == pb.MsgVoteResp && !m.GetReject() {
+		r.election.noteVote(m.GetTerm(), r.lineage.Lists(leader.following), leader.shaky)
 	}
 	switch {
 	case !fromLeader(m) || m.GetTerm() < r.hard.Term || leader.following == r.following:

@@ -88,16 +88,24 @@ const attemptsPerTimeout = 4
 const hastyAttempts = 2
 
 func (p *prover) accept(proof insync.Proof) {
+	shaky := proof.Shaky && p.r.Group != cluster.ControlGroup && p.r.host.view.Load().Format >= cluster.FormatDoubts
 	if !p.proven {
+		if proof.Shaky = shaky; shaky {
+			proof.Term++ // A leader that was paused may have been replaced meanwhile, so the replica backs only a new one.
+		}
 		p.proven, p.proof = true, proof
 		if term := max(proof.Term, p.r.hard.Term); term > 1 { // a new group waits longer for its first leader
 			p.r.succession.start(term, p.r.ticks)
 		}
 		p.r.takeTerm(proof.Term)
 	} else if proof.Log.Before(p.proof.Log) {
-		p.proof.Log = proof.Log
+		p.proof.Log, p.proof.Shaky = proof.Log, p.proof.Shaky || shaky
 	}
 }
+
+// shaky reports whether a leadership that rests on the replica's vote must be blind, whoever else has run on. That lasts until
+// it has followed a leader.
+func (p *prover) shaky() bool { return p.proof.Shaky && !p.r.lineage.Lists(p.r.following) }
 
 // awaits returns the voters whose silence keeps the replica from electing a leader.
 func (p *prover) awaits() []uint64 {

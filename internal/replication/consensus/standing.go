@@ -41,6 +41,7 @@ type remark struct {
 	crowding    Crowding // from a follower, how short of memory its node is
 	sought      bool     // from a follower, a caller has just asked it who leads
 	willing     bool     // from a follower, it would take the lead, if only to pass it on
+	shaky       bool     // with a vote, see prover.shaky
 	isolated    bool     // from a leader, it has not heard a majority lately
 	bulk        uint64   // from a leader, the size of its machine
 	saved       uint64   // the index of the sender's checkpoint
@@ -128,6 +129,7 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 	if !r.leading {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.placer.soughtUntil
 		a.willing = !r.disabled() && !r.placer.shunned(r.ticks)
+		a.shaky = m.GetType() == pb.MsgVoteResp && r.prover.shaky()
 		a.atEase = r.health.ease == atEase
 		return a
 	}

@@ -78,7 +78,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds()), uint64(a.queued.Milliseconds()))
+	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds())|a.addition()<<additionShift, uint64(a.queued.Milliseconds()))
 	f.numbers(a.saved, a.tally, a.round, a.following, uint64(len(a.lineage)))
 	for _, r := range a.lineage {
 		f.numbers(r.ID, r.Term, r.First)
@@ -90,6 +90,12 @@ func (a remark) word() uint64 {
 	return flag(a.coverSilent) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
 		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | flag(a.atEase)<<10 | a.bulk<<11
 }
+
+// Programs before cluster format 5 read only the bits of a remark's delay below additionShift.
+const additionShift = 32
+
+// addition packs the fields that format 5 has added.
+func (a remark) addition() uint64 { return flag(a.shaky) }
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {
 	head := frame{tail: make([]byte, 0, 41)}
@@ -117,7 +123,9 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	a.coverSilent, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
 	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>11
 	a.needsRelief, a.atEase = word>>9&1 != 0, word>>10&1 != 0
-	a.willing, a.isolated, a.delay = word>>7&1 != 0, word>>8&1 != 0, time.Duration(uint32(r.Uint()))*time.Millisecond
+	a.willing, a.isolated = word>>7&1 != 0, word>>8&1 != 0
+	delay := r.Uint()
+	a.delay, a.shaky = time.Duration(uint32(delay))*time.Millisecond, delay>>additionShift&1 != 0
 	a.queued = time.Duration(uint32(r.Uint())) * time.Millisecond
 	a.saved, a.tally, a.round, a.following = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(durable.MaxLineage + 1) {

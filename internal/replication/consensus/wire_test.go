@@ -29,8 +29,10 @@ func appendMessage(sizes ...int) *pb.Message {
 
 func remarkOf(i int) remark {
 	return remark{
-		current, time.Duration(i) * time.Second, behind, i == 0, room(i % 3), i == 1, Crowding(i % 4), i%3 == 0, i%2 == 0, i%2 == 1,
-		uint64(i) << 20, uint64(i), 1 << 40, 77, 7, durable.Lineage{{ID: 7, Term: 3, First: 2}}, time.Millisecond, i == 1, i == 2,
+		standing: current, delay: time.Duration(i) * time.Second, cover: behind, coverSilent: i == 0, room: room(i % 3), stuck: i == 1,
+		crowding: Crowding(i % 4), sought: i%3 == 0, willing: i%2 == 0, shaky: i == 1, isolated: i%2 == 1, bulk: uint64(i) << 20,
+		saved: uint64(i), tally: 1 << 40, round: 77, following: 7, lineage: durable.Lineage{{ID: 7, Term: 3, First: 2}},
+		queued: time.Millisecond, needsRelief: i == 1, atEase: i == 2,
 	}
 }
 

@@ -71,8 +71,9 @@ func BlindLeadershipID(random uint64) []byte {
 	return binary.LittleEndian.AppendUint64(nil, random&^blindMask|blindBits)
 }
 
-// Blind reports whether none who elected the leader had followed a leader of its lineage since they started. If all their disks are old
-// copies, only the other members know what the group had acknowledged.
+// Blind reports whether none who elected the leader had followed a leader of its lineage since they started, or only witnesses that had
+// restarted too said that those who had were in sync. If all those disks are old copies, only the other
+// members know what the group had acknowledged.
 func (l Leadership) Blind() bool { return l.ID&blindMask == blindBits }
 
 // Seamless reports whether all who elected the leader had followed a leader of its lineage since they started. A member can

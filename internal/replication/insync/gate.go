@@ -182,6 +182,9 @@ func (g *Gate) Offered(list uint64) bool {
 	return slices.Contains(g.record.Lists, list) && (g.stored || g.failures > 1)
 }
 
+// Record returns the last record that the gate began to store.
+func (g *Gate) Record() witness.Record { return g.record }
+
 // Failures returns how many attempts in a row have failed to store a record.
 func (g *Gate) Failures() int { return g.failures }
 

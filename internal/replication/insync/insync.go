@@ -80,6 +80,8 @@ type Caller struct {
 	Cold     *witness.Cold
 	// Listed returns every member that may have had a vote when it was called, unless nothing beyond the replica's own disk confirms that.
 	Listed func() (members []Place, confirmed bool)
+	// CurrentRecord, if set, returns the replica's record once a majority has shown, after the call began, that it leads.
+	CurrentRecord func() (record witness.Record, leads bool)
 }
 
 // Timeout returns how long to wait for answers after so many attempts in a row have failed. It grows, since links and disks may be slow.
@@ -98,8 +100,20 @@ func (c Caller) exchange(places []Place, offer witness.State, timeout time.Durat
 		if cluster.IsColdWitness(name) {
 			return c.Cold.Exchange(name, c.Group, offer, max(timeout, witness.ColdTimeout))
 		}
-		return witness.Exchange(c.Endpoint, addrs[name], name, c.Group, offer, timeout)
+		state, err := witness.Exchange(c.Endpoint, addrs[name], name, c.Group, offer, timeout)
+		isWitness := slices.ContainsFunc(places, func(p Place) bool { return p.Node == name && p.Replica == 0 })
+		if state.Restart != 0 && offer.Record.Term != 0 && isWitness && c.CurrentRecord != nil {
+			c.Runtime.Go(func() { c.bringUpToDate(addrs[name], name, state.Restart) })
+		}
+		return state, err
 	})
+}
+
+// bringUpToDate lets a witness that has restarted know that it has the newest record. If that fails, the next record tries again.
+func (c Caller) bringUpToDate(addr, name string, restart uint64) {
+	if record, leads := c.CurrentRecord(); leads {
+		_, _ = witness.Exchange(c.Endpoint, addr, name, c.Group, witness.State{Record: record, Restart: restart}, Timeout(1))
+	}
 }
 
 // poll makes a call for each key at once, and returns the answers so far when they are enough or all calls have ended.

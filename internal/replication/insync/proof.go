@@ -28,6 +28,9 @@ func (p Position) Before(other Position) bool {
 type Proof struct {
 	Term uint64
 	Log  Position
+	// Shaky says that it rests on witnesses which have restarted too. If their disks went back with the replica's, the peer that they
+	// name may have been out of sync since. Only a voter that is away can then tell.
+	Shaky bool
 }
 
 // Question asks the node at a place about the member there.
@@ -79,7 +82,7 @@ func (c Caller) Prove(own Answer, timeout time.Duration, thorough bool) (proof P
 		q = c.askListed(q, timeout)
 	}
 	if found = q.allAnswered() || q.neverVoted(); found {
-		proof = Proof{q.term(), q.withoutBystanders().newest().Log}
+		proof = Proof{Term: q.term(), Log: q.withoutBystanders().newest().Log}
 	}
 	if !found || thorough {
 		if other, ok := c.proveByWitnesses(q, timeout); ok && (!found || other.Log.Before(proof.Log)) {
@@ -248,10 +251,17 @@ func (c Caller) proveByWitnesses(first inquiry, timeout time.Duration) (best Pro
 		newest := pair.newest()
 		valid := len(q.answers[source.Replica].Members) > 0 && covers(kept, newest.Members) && c.vouches(state.Record, source.Replica, q.self, newest.Members)
 		if valid && !pair.alone() && (!found || newest.Log.Before(best.Log)) {
-			best, found = Proof{max(state.Term, q.term()), newest.Log}, true
+			best, found = Proof{max(state.Term, q.term()), newest.Log, !covers(upToDate(kept), newest.Members)}, true
 		}
 	}
 	return best, found
+}
+
+// upToDate returns the states that cannot be from an old disk.
+func upToDate(kept map[string]witness.State) map[string]witness.State {
+	kept = maps.Clone(kept)
+	maps.DeleteFunc(kept, func(_ string, state witness.State) bool { return state.Restart != 0 })
+	return kept
 }
 
 func isKey(kept map[string]witness.State, node string) bool {

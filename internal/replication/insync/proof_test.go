@@ -77,12 +77,20 @@ func (g *group) setMembers(members ...durable.Membership) {
 	}
 }
 
+// keep stores a state as a sound leader does, who also brings the witnesses up to date.
 func (g *group) keep(state witness.State, nodes ...string) {
 	for _, node := range nodes {
-		if _, err := witness.Exchange(g.Endpoint, node, node, g.Group, state, time.Second); err != nil {
-			g.Fail(err)
-		}
+		state.Restart = g.offer(state, node).Restart
+		g.offer(state, node)
 	}
+}
+
+func (g *group) offer(state witness.State, node string) witness.State {
+	kept, err := witness.Exchange(g.Endpoint, node, node, g.Group, state, time.Second)
+	if err != nil {
+		g.Fail(err)
+	}
+	return kept
 }
 
 func recordOf(seq, leader uint64, inSync ...uint64) witness.State {
@@ -129,24 +137,29 @@ var proofs = map[string]struct {
 	want   Proof // zero if there is none
 	script func(*group)
 }{
-	"all voters answer":                   {Proof{4, Position{2, 30}}, func(g *group) { g.answers[2].Term = 4 }},
+	"all voters answer":                   {Proof{Term: 4, Log: Position{2, 30}}, func(g *group) { g.answers[2].Term = 4 }},
 	"one voter is dead":                   {Proof{}, func(g *group) { g.kill("c") }},
-	"one voter is lost":                   {Proof{2, Position{2, 20}}, func(g *group) { g.answers[3] = &Answer{Lost: true} }},
-	"all were in sync":                    {Proof{2, Position{2, 20}}, (*group).witnessed},
-	"one witness is dead":                 {Proof{2, Position{2, 20}}, func(g *group) { g.witnessed(); g.kill("x") }},
+	"one voter is lost":                   {Proof{Term: 2, Log: Position{2, 20}}, func(g *group) { g.answers[3] = &Answer{Lost: true} }},
+	"all were in sync":                    {Proof{Term: 2, Log: Position{2, 20}}, (*group).witnessed},
+	"one witness is dead":                 {Proof{Term: 2, Log: Position{2, 20}}, func(g *group) { g.witnessed(); g.kill("x") }},
 	"two witnesses are dead":              {Proof{}, func(g *group) { g.witnessed(); g.kill("x", "y") }},
-	"a term was announced":                {Proof{6, Position{2, 20}}, func(g *group) { g.witnessed(); g.keep(witness.State{Term: 6}, "x", "y") }},
+	"a term was announced":                {Proof{Term: 6, Log: Position{2, 20}}, func(g *group) { g.witnessed(); g.keep(witness.State{Term: 6}, "x", "y") }},
 	"the peer was out":                    {Proof{}, func(g *group) { g.witnessed(); g.keep(recordOf(2, 1, 1, 3), "y", "z") }},
 	"only the peer knows that it was out": {Proof{}, func(g *group) { g.witnessed(); g.keep(recordOf(2, 1, 1, 3), "b") }},
 	"the leader was out":                  {Proof{}, func(g *group) { g.witnessed(); g.keep(recordOf(2, 3, 1, 2), "x", "y") }},
-	"the peer led":                        {Proof{2, Position{2, 20}}, func(g *group) { g.witnessed(); g.keep(recordOf(2, 2, 1, 2), "x", "y") }},
-	"the peer catches up after its first answer": {Proof{2, Position{2, 30}}, func(g *group) {
+	"the peer led":                        {Proof{Term: 2, Log: Position{2, 20}}, func(g *group) { g.witnessed(); g.keep(recordOf(2, 2, 1, 2), "x", "y") }},
+	"the peer catches up after its first answer": {Proof{Term: 2, Log: Position{2, 30}}, func(g *group) {
 		g.witnessed()
 		g.asked = func(id uint64) {
 			if id == 2 {
 				g.answers[2].Log.Index = 30
 			}
 		}
+	}},
+	"a witness has restarted": {Proof{Term: 2, Log: Position{2, 20}, Shaky: true}, func(g *group) {
+		g.keep(recordOf(1, 3, 1, 2, 3), "x")
+		g.offer(recordOf(1, 3, 1, 2, 3), "y")
+		g.kill("c", "z")
 	}},
 	"the records are for another list": {Proof{}, func(g *group) {
 		g.witnessed()
@@ -170,26 +183,26 @@ var proofs = map[string]struct {
 		g.setMembers(durable.Membership{Voters: []uint64{1, 2, 3}, Former: []uint64{4}})
 		g.kill("d")
 	}},
-	"control has forgotten that voter": {Proof{2, Position{2, 30}}, func(g *group) {
+	"control has forgotten that voter": {Proof{Term: 2, Log: Position{2, 30}}, func(g *group) {
 		g.setMembers(durable.Membership{Voters: []uint64{1, 2, 3}, Former: []uint64{5}})
 	}},
-	"a learner is ahead": {Proof{2, Position{2, 30}}, func(g *group) { g.learnerAhead(voters(1, 2, 3)) }},
-	"a learner is ahead, and has logged its promotion": {Proof{2, Position{2, 40}}, func(g *group) { g.learnerAhead(voters(1, 2), voters(1, 2, 4)) }},
-	"a removed voter is ahead of three":                {Proof{2, Position{2, 30}}, func(g *group) { g.removedAhead(voters(1, 2, 3)) }},
-	"a removed voter is ahead of two":                  {Proof{2, Position{2, 40}}, func(g *group) { g.removedAhead(voters(1, 2)) }},
-	"a learner hears the leader and a majority": {Proof{2, Position{2, 30}}, func(g *group) {
+	"a learner is ahead": {Proof{Term: 2, Log: Position{2, 30}}, func(g *group) { g.learnerAhead(voters(1, 2, 3)) }},
+	"a learner is ahead, and has logged its promotion": {Proof{Term: 2, Log: Position{2, 40}}, func(g *group) { g.learnerAhead(voters(1, 2), voters(1, 2, 4)) }},
+	"a removed voter is ahead of three":                {Proof{Term: 2, Log: Position{2, 30}}, func(g *group) { g.removedAhead(voters(1, 2, 3)) }},
+	"a removed voter is ahead of two":                  {Proof{Term: 2, Log: Position{2, 40}}, func(g *group) { g.removedAhead(voters(1, 2)) }},
+	"a learner hears the leader and a majority": {Proof{Term: 2, Log: Position{2, 30}}, func(g *group) {
 		g.setMembers(voters(2, 3, 4))
 		g.answers[3].Leads = true
 		g.kill("d")
 	}},
 	"a learner hears no leader":      {Proof{}, func(g *group) { g.setMembers(voters(2, 3, 4)); g.kill("d") }},
-	"a lone voter's group has grown": {Proof{2, Position{2, 30}}, func(g *group) { g.answers[1].Members = Memberships{voters(1)} }},
+	"a lone voter's group has grown": {Proof{Term: 2, Log: Position{2, 30}}, func(g *group) { g.answers[1].Members = Memberships{voters(1)} }},
 
 	"a lone voter hears nobody":           {Proof{}, func(g *group) { g.alone(); g.listed = g.places[:3]; g.kill("b", "c") }},
 	"a lone voter hears only one learner": {Proof{}, func(g *group) { g.alone(); g.listed = g.places[:3]; g.kill("c") }},
 	"a voter was about to be alone":       {Proof{}, func(g *group) { g.setMembers(voters(1, 2), voters(1)); g.listed = g.places[:3]; g.kill("c") }},
-	"control lists only the lone voter":   {Proof{2, Position{2, 10}}, func(g *group) { g.alone(); g.listed = g.places[:1] }},
-	"control lists a lone voter's new peers": {Proof{2, Position{2, 30}}, func(g *group) {
+	"control lists only the lone voter":   {Proof{Term: 2, Log: Position{2, 10}}, func(g *group) { g.alone(); g.listed = g.places[:1] }},
+	"control lists a lone voter's new peers": {Proof{Term: 2, Log: Position{2, 30}}, func(g *group) {
 		g.answers[1].Members, g.answers[1].Places, g.listed = Memberships{voters(1)}, g.places[:1], g.places[:3]
 	}},
 }

@@ -239,5 +239,5 @@ func parseName(name string) (State, error) {
 	if len(n) < head || n[4] > uint64(len(n)-head) {
 		return State{}, fmt.Errorf("the object %q is no witness's state", name)
 	}
-	return State{n[0], Record{n[1], n[2], n[3], n[head : head+n[4]], n[head+n[4]:]}}, nil
+	return State{Term: n[0], Record: Record{n[1], n[2], n[3], n[head : head+n[4]], n[head+n[4]:]}}, nil
 }

@@ -34,6 +34,9 @@ type Register struct {
 	mu      sync.Mutex
 	durable states // nil until the files have been read
 	pending states // offers that the next sync is to add
+	// restart names this start of the node, and upToDate has the groups whose leaders have named it: see State.Restart.
+	restart  uint64
+	upToDate map[timeline.GroupID]bool
 	// checkAt is the Elapsed time from which even a repeated record is written.
 	checkAt time.Duration
 	// err is from the last attempt to read or write the files, and failures counts those that failed.
@@ -46,7 +49,7 @@ type Register struct {
 
 // Serve answers Exchange for the node of that name, with the files in its folder.
 func Serve(rt sched.Runtime, fsys disk.FS, ep *rpc.Endpoint, name string) *Register {
-	r := &Register{rt: rt, name: name, files: files{fs: fsys}, wake: rt.NewSignal(), pending: states{}}
+	r := &Register{rt: rt, name: name, files: files{fs: fsys}, wake: rt.NewSignal(), pending: states{}, upToDate: map[timeline.GroupID]bool{}}
 	rpc.HandleJSON(ep, rpc.KindWitness, r.serve)
 	rt.Go(r.saveLoop)
 	return r
@@ -70,7 +73,7 @@ func (r *Register) serve(_ string, req request) (state State, err error) {
 		defer r.mu.Unlock()
 		switch {
 		case r.durable != nil && r.durable[req.Group].covers(req.Offer):
-			state, err = r.durable[req.Group], nil
+			state, err = r.answer(req), nil
 		case r.failures > failures:
 			err = rpc.Errorf(rpc.Unavailable, "%s cannot use its witness files: %v", r.name, r.err)
 		default:
@@ -79,6 +82,21 @@ func (r *Register) serve(_ string, req request) (state State, err error) {
 		return true
 	})
 	return state, err
+}
+
+// answer returns the state of a group, whose disk covers the request's offer. It needs the lock.
+func (r *Register) answer(req request) State {
+	if r.restart == 0 {
+		r.restart = r.rt.Rand() | 1
+	}
+	if req.Offer.Restart == r.restart {
+		r.upToDate[req.Group] = true
+	}
+	state := r.durable[req.Group]
+	if !r.upToDate[req.Group] {
+		state.Restart = r.restart
+	}
+	return state
 }
 
 // saveLoop reads the files, and then stores all the offers that have come during one sync with the next.

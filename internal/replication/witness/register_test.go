@@ -45,19 +45,20 @@ func (r *rig) exchange(group timeline.GroupID, offer State) (State, error) {
 }
 
 func (r *rig) require(group timeline.GroupID, offer, want State) {
-	if got, err := r.exchange(group, offer); err != nil || !reflect.DeepEqual(got, want) {
+	got, err := r.exchange(group, offer)
+	if got.Restart = 0; err != nil || !reflect.DeepEqual(got, want) {
 		r.Fail(fmt.Errorf("group %d has %+v (%w), want %+v", group, got, err, want))
 	}
 }
 
 func record(term, seq uint64, inSync ...uint64) State {
-	return State{term, Record{Term: term, Seq: seq, InSync: inSync}}
+	return State{Term: term, Record: Record{Term: term, Seq: seq, InSync: inSync}}
 }
 
 func TestMergeKeepsTheHighestTermAndTheNewestRecord(t *testing.T) {
 	for name, c := range map[string]struct{ held, offer, want State }{
 		"a read":           {record(2, 1, 7), State{}, record(2, 1, 7)},
-		"a candidate":      {record(2, 1, 7), State{Term: 5}, State{5, record(2, 1, 7).Record}},
+		"a candidate":      {record(2, 1, 7), State{Term: 5}, State{Term: 5, Record: record(2, 1, 7).Record}},
 		"the next record":  {record(2, 1, 7), record(2, 2, 8), record(2, 2, 8)},
 		"a later term's":   {record(2, 9, 7), State{Record: record(3, 1, 8).Record}, record(3, 1, 8)},
 		"an earlier one's": {record(3, 1, 7), record(2, 9, 8), record(3, 1, 7)},

@@ -28,6 +28,9 @@ func (r Record) After(other Record) bool {
 type State struct {
 	Term   uint64 // the highest that a candidate or a record has named
 	Record Record // the newest
+	// Restart travels, but is not kept. A node that has started may be on an old disk, so its answers name that start until a leader has
+	// brought it up to date. The leader does that by naming the start in an offer, once it has made sure that it still leads.
+	Restart uint64 `json:",omitempty"`
 }
 
 // Merge returns the highest term of the two states and their records, and the newer record. If the records have the

@@ -2,13 +2,20 @@ package trial
 
 var (
 	unverifiedWrite = directed(trialFolder, "TestTwoOldDisksLeaveAWriteUnverifiedUntilTheThirdHasBroughtItBack")
+	ranOnOutOfSync  = directed(trialFolder, "TestAMemberThatRanOnOutOfSyncDoesNotVouchForOldDisks")
 	disputedWrite   = directed(trialFolder, "TestAWriteThatTwoOldDisksGaveAwayIsDisputedUntilAnOperatorChooses")
 )
 
 // doubtBugs each hide something that the cluster cannot know, or doubt what it can.
 var doubtBugs = []bug{
 	{"no leadership is blind", judge{folder: trialFolder, firstSeed: firstRuinousSeed, faults: []string{"forked history"}}, []edit{
-		{"replication/consensus/lineage.go", "if !ranOn && r.election.watched != term &&", "if false &&"},
+		{"replication/consensus/lineage.go", "if (noneRanOn || shaky) &&", "if _, _ = noneRanOn, shaky; false &&"},
+	}},
+	{"trust witnesses that have restarted", ranOnOutOfSync, []edit{
+		{"replication/insync/proof.go", "!covers(upToDate(kept), newest.Members)", "false"},
+	}},
+	{"back a paused leader on a shaky proof", ranOnOutOfSync, []edit{
+		{"replication/consensus/proof.go", "proof.Term++", "_ = proof"},
 	}},
 	{"end a doubt before the tail is salvaged", unverifiedWrite, []edit{
 		{"replication/consensus/surplus.go", "compared && h.Quarantine.AccountedFor(group, q.Leadership)", "compared"},

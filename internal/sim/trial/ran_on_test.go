@@ -11,10 +11,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// One store is cut off and runs on, while the others take a write. Then every other disk goes back to before the cut, but for
-// a store that stays away. A group that trusts the store that ran on lacks the write, and has no doubt.
+// One store runs on out of sync, while the others take a write. Then every other disk goes back to before that, but for a store that
+// stays away. A group that trusted the store that ran on would lack the write, and have no doubt.
 func TestAMemberThatRanOnOutOfSyncDoesNotVouchForOldDisks(test *testing.T) {
-	silent := 0
+	for _, paused := range []bool{false, true} {
+		// A store that is paused goes on believing that it leads its groups.
+		if silent := readAfterRunningOn(test, paused); silent > 0 {
+			test.Errorf("paused %v: %d reads lack an acknowledged point, and have no doubt", paused, silent)
+		}
+	}
+}
+
+func readAfterRunningOn(test *testing.T, paused bool) (silent int) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		away, running := r.stores[0], r.stores[1]
 		r.writeFor(3*time.Second, time.Second)
@@ -22,13 +30,16 @@ func TestAMemberThatRanOnOutOfSyncDoesNotVouchForOldDisks(test *testing.T) {
 		r.cold.Failure = 1 // so that no manifest tells of the write
 		mend := r.isolate([]*host{running})
 		goingBack := r.where(func(h *host) bool { return h.up() && h != away && h != running })
+		if paused {
+			running.process.Pause()
+		}
 		var images []sim.Image
 		for _, h := range goingBack {
 			images = append(images, h.machine.Disk.Copy())
 		}
 		lines := r.liveLines()
 		r.await("a write without one store", recoveryLimit, func() error { return r.send(r.writer, lines) })
-		r.takeDown(away, true)
+		r.takeDown(away, !paused) // Its machine refuses calls, so a proof comes before the leader has missed its followers.
 		for i, h := range goingBack {
 			r.takeDown(h, true)
 			h.machine.Disk.Restore(images[i])
@@ -38,6 +49,10 @@ func TestAMemberThatRanOnOutOfSyncDoesNotVouchForOldDisks(test *testing.T) {
 		r.cold.Failure = 0
 		for _, h := range goingBack {
 			h.keptDown--
+		}
+		if paused {
+			r.Sleep(witnessTime)
+			running.process.Resume()
 		}
 		r.Sleep(2 * witnessTime)
 		for _, l := range lines {
@@ -55,7 +70,5 @@ func TestAMemberThatRanOnOutOfSyncDoesNotVouchForOldDisks(test *testing.T) {
 		r.Sleep(3 * witnessTime)
 		r.awaitSurvey("serving everything", nothingLost)
 	})
-	if silent > 0 {
-		test.Skipf("a known issue: %d reads lack an acknowledged point, and have no doubt", silent)
-	}
+	return silent
 }
