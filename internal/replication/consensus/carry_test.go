@@ -33,7 +33,7 @@ func TestManyGroupsThatHangWithAllTheyMayProposeAreCarried(t *testing.T) {
 		var holds []hold
 		for range groups {
 			r := &Replica{log: &raftLog{slots: []slot{{size: acks.MaxPendingBytes}}}}
-			r.storage.r = r
+			r.storage.r, r.mu.r = r, r
 			holds = append(holds, hold{r, first})
 		}
 		g.processes[1].Kill()

@@ -31,16 +31,17 @@ func (r *Replica) Stamp() cluster.Stamp {
 }
 
 // Lineage returns the lineage of the replica's log.
-func (r *Replica) Lineage() durable.Lineage {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.lineage
-}
+func (r *Replica) Lineage() durable.Lineage { return r.glance.Load().lineage }
 
 // Admit returns nil if the replica may serve a router's write or read, and otherwise a NotLeader error, as Redirect
 // does. If lastAck shows that the log has lost acknowledged entries, a leader refuses all calls until control has
 // declared the known loss. It refuses a read until the router has heard of that loss too.
 func (r *Replica) Admit(lastAck cluster.LastAck, read bool) error {
+	now, group := r.glance.Load(), r.host.group(r.Group)
+	serves := now.leading && !now.replaying && !now.doubtsAnAck && group != nil && len(group.Losses) == 0
+	if serves && (lastAck.Index == 0 || holds(r.lastIndex.Load(), now.lineage, lastAck.Stamp)) {
+		return nil
+	}
 	return r.admit(lastAck, read, true)
 }
 
@@ -77,12 +78,13 @@ func (a *lastAcks) accounts(lastAck cluster.LastAck, group *cluster.Group) bool 
 	return lastAck.Index == 0 || a.holds(lastAck.Stamp) || group.Excuses(lastAck)
 }
 
-// holds reports whether the log may hold the entry s. An entry from before the lineage's oldest leadership is assumed
+// holds reports whether a log may hold the entry s. An entry from before the lineage's oldest leadership is assumed
 // to be held: nothing is deleted because of that, and any router that has long been idle cites such an entry.
-func (a *lastAcks) holds(s cluster.Stamp) bool {
-	r := a.r
-	return s.Index <= r.log.last() && !r.lineage.Denies(s)
+func holds(last uint64, lineage durable.Lineage, s cluster.Stamp) bool {
+	return s.Index <= last && !lineage.Denies(s)
 }
+
+func (a *lastAcks) holds(s cluster.Stamp) bool { return holds(a.r.log.last(), a.r.lineage, s) }
 
 // judge decides whether a doubted acknowledgment shows a loss, or came from a newer leader that this one has yet to
 // hear of.

@@ -64,11 +64,7 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 }
 
 // Readable reports whether a leader can serve a read, or is applying what it needs for that.
-func (r *Replica) Readable() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.established() && r.machine != nil && (r.applied >= r.hard.Commit || r.applied+1 != r.stuckBefore)
-}
+func (r *Replica) Readable() bool { return r.glance.Load().readable }
 
 // confirm waits for a round to show that the replica still led in a term. A term of 0 needs no proof.
 func (r *Replica) confirm(round, term uint64, deadline sched.Deadline) error {

@@ -6,7 +6,6 @@ import (
 	"log"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +47,10 @@ type Replica struct {
 	leaving atomic.Bool  // it is being set aside
 	waits   waits
 
-	mu      sync.Mutex
+	glance    atomic.Pointer[glance]
+	lastIndex atomic.Uint64 // of the log, published with the glance
+
+	mu      replicaLock
 	stopped bool
 	ticks   uint64
 	health  nodeHealth
@@ -65,6 +67,7 @@ type Replica struct {
 	confs       confHistory
 	leader      uint64
 	leading     bool
+	isolated    bool          // it leads, and has not heard a majority lately
 	ledSince    time.Duration // the elapsed time at which it last began to lead
 	termStart   uint64        // while leading, the index of this term's first entry
 
@@ -124,6 +127,8 @@ func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raf
 	for i, s := range log.slots {
 		r.lineage = r.lineage.Put(s.entry(log.base + 1 + uint64(i)))
 	}
+	r.mu.r = r
+	r.locked(func() {}) // which publishes the first glance
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID: r.ID, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: &r.storage, Applied: cp.Index,
@@ -155,8 +160,10 @@ func (r *Replica) drive(act func()) {
 // tick advances the replica's clock, and makes the decisions that depend on time.
 func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 	r.drive(func() {
+		r.placer.sought() // A question belongs to the tick in which it came.
 		r.ticks, r.health = r.ticks+1, health
 		r.peers.now = r.ticks
+		r.isolated = r.leading && r.peers.isolated(r.conf())
 		r.commits.record(r.ticks, r.groupCommit())
 		if r.prover.proven && r.election.clockRuns(r.ticks, r.leader == 0, health.condition) {
 			r.node.Tick()
@@ -204,6 +211,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 		}
 		if r.isVoter(m.GetFrom()) || slices.Contains(r.conf().Learners, m.GetFrom()) {
 			r.host.link.note(r.peers.hear(m.GetFrom(), a, age), a.queued)
+			r.isolated = r.isolated && r.peers.isolated(r.conf())
 		}
 		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {
 			r.applier.credit(a.tally)

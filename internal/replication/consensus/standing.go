@@ -127,7 +127,7 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 		a.crowding = machine.Crowding()
 	}
 	if !r.leading {
-		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.placer.soughtUntil
+		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.placer.sought()
 		a.willing = !r.disabled() && !r.placer.shunned(r.ticks)
 		a.shaky = m.GetType() == pb.MsgVoteResp && r.prover.shaky()
 		a.atEase = r.health.ease == atEase

@@ -12,14 +12,7 @@ import (
 
 // Leads returns the term in which the replica leads its group, once it has applied all that earlier leaders
 // committed. Otherwise it returns 0.
-func (r *Replica) Leads() (term uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.established() {
-		return r.hard.Term
-	}
-	return 0
-}
+func (r *Replica) Leads() (term uint64) { return r.glance.Load().leads }
 
 // TookOverWithin reports whether the replica's last leadership began less than some time ago, and after another.
 func (r *Replica) TookOverWithin(past time.Duration) bool {
@@ -43,34 +36,26 @@ func (r *Replica) established() bool {
 
 // Redirect returns nil if the replica leads, and otherwise the error that sends a caller to the leader.
 func (r *Replica) Redirect() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.leading {
-		return nil
+	if now := r.glance.Load(); !now.leading {
+		return r.redirectTo(now.leader)
 	}
-	return r.notLeader()
+	return nil
 }
 
-func (r *Replica) notLeader() error {
-	if r.leader == r.ID {
+func (r *Replica) notLeader() error { return r.redirectTo(r.leader) }
+
+func (r *Replica) redirectTo(leader uint64) error {
+	if leader == r.ID {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
-	return &rpc.Error{Code: rpc.NotLeader, Detail: r.host.addressOf(r.Group, r.leader)}
+	return &rpc.Error{Code: rpc.NotLeader, Detail: r.host.addressOf(r.Group, leader)}
 }
 
 // Resting reports whether the machine is only a view of the checkpoint, and should leave its files alone.
-func (r *Replica) Resting() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.resting() || r.copier.copying
-}
+func (r *Replica) Resting() bool { return r.glance.Load().resting }
 
 // Machine returns the state machine as it is now, or nil while it is closed.
-func (r *Replica) Machine() Machine {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.machine
-}
+func (r *Replica) Machine() Machine { return r.glance.Load().machine }
 
 // Backlog returns how many committed entries the machine has yet to apply, or a resting replica to log.
 func (r *Replica) Backlog() int64 {

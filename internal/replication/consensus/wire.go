@@ -159,6 +159,9 @@ type outbox struct {
 	mu     sync.Mutex
 	frames []frame
 	held   bool // a call of Together is delaying the flush
+	// sending is set while a task is in flush. spent is the list that it last sent, for reuse.
+	sending bool
+	spent   []frame
 }
 
 // Together runs work, which must not block, and then sends what the replicas have made in one frame for each peer.
@@ -199,18 +202,27 @@ func (r *Replica) send(m *pb.Message) {
 	}
 }
 
+// flush sends what has been made, unless another task is sending, which then sees to that too. A send can lose the task its core, so
+// no lock is held meanwhile: replicas add to the outbox with their own locks held.
 func (h *Host) flush() {
-	h.outbox.mu.Lock()
-	defer h.outbox.mu.Unlock()
-	if h.outbox.held {
+	o := &h.outbox
+	o.mu.Lock()
+	if o.held || o.sending || len(o.frames) == 0 {
+		o.mu.Unlock()
 		return
 	}
-	for i := range h.outbox.frames {
-		f := &h.outbox.frames[i]
-		h.Endpoint.Send(f.addr, rpc.KindRaft, f.finish(h.Mark())...)
+	frames := o.frames
+	o.frames, o.sending = o.spent, true
+	o.mu.Unlock()
+	for i := range frames {
+		h.Endpoint.Send(frames[i].addr, rpc.KindRaft, frames[i].finish(h.Mark())...)
 	}
-	clear(h.outbox.frames)
-	h.outbox.frames = h.outbox.frames[:0]
+	clear(frames)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.spent, o.sending = frames[:0], false; len(o.frames) > 0 && !o.held {
+		h.Runtime.Go(h.flush) // The caller has work of its own.
+	}
 }
 
 func (h *Host) receive(req *rpc.Request) {
