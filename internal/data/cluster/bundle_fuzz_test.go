@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzDecodeBundle(f *testing.F) {
-	f.Add(EncodeBundle([][]byte{new(Report).Encode(), nil, {1}}))
+	f.Add(EncodeBundle([][]byte{new(Report).Encode(NewestFormat), nil, {1}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reports, err := DecodeBundle(data)
 		if err != nil {

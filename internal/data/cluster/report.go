@@ -74,6 +74,8 @@ type Mark struct {
 type Usage struct {
 	CPU                      float64 // how busy its cores were, with any work, since the last report
 	Background               float64 // the part of CPU that went to work which gives way to live writes
+	Stolen                   float64 // the part of CPU that a hypervisor gave to other guests
+	Meters                   float64 // how full a store's table of meters is; at 1, new meters only trickle in
 	MemoryBytes, MemoryLimit int64
 	DiskFree, DiskTotal      int64
 }

@@ -22,7 +22,7 @@ func randomReport(seed int64) *Report {
 func TestReportsSurviveEncodingAndNoPartOfOnePasses(t *testing.T) {
 	for seed := range int64(20) {
 		sent := randomReport(seed)
-		data := sent.Encode()
+		data := sent.Encode(NewestFormat)
 		got, err := DecodeReport(data)
 		if diff := cmp.Diff(sent, got, cmpopts.EquateEmpty()); err != nil || diff != "" {
 			t.Fatalf("seed %d: %v\n%s", seed, err, diff)
@@ -36,6 +36,16 @@ func TestReportsSurviveEncodingAndNoPartOfOnePasses(t *testing.T) {
 		if _, err := DecodeReport(data); err == nil {
 			t.Fatal("an unknown version passed")
 		}
+	}
+}
+
+func TestAClusterOfTheBaseFormatGetsReportsThatItsProgramsKnow(t *testing.T) {
+	sent := randomReport(1)
+	data := sent.Encode(BaseFormat)
+	sent.Usage.Stolen, sent.Usage.Meters = 0, 0
+	got, err := DecodeReport(data)
+	if diff := cmp.Diff(sent, got, cmpopts.EquateEmpty()); data[0] != 4 || err != nil || diff != "" {
+		t.Fatalf("version %d: %v\n%s", data[0], err, diff)
 	}
 }
 
@@ -53,10 +63,10 @@ func TestLargeClustersSendFewerSamples(t *testing.T) {
 }
 
 func FuzzDecodeReport(f *testing.F) {
-	f.Add((&Report{Replicas: []ReplicaReport{{Load: &Load{Samples: []string{"m"}}}}}).Encode())
+	f.Add((&Report{Replicas: []ReplicaReport{{Load: &Load{Samples: []string{"m"}}}}}).Encode(NewestFormat))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if report, err := DecodeReport(data); err == nil {
-			if _, err := DecodeReport(report.Encode()); err != nil {
+			if _, err := DecodeReport(report.Encode(NewestFormat)); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -64,12 +74,12 @@ func FuzzDecodeReport(f *testing.F) {
 }
 
 func TestBundlesSurviveEncodingAndACutOneIsRefused(t *testing.T) {
-	sent := [][]byte{randomReport(1).Encode(), randomReport(2).Encode()}
+	sent := [][]byte{randomReport(1).Encode(NewestFormat), randomReport(2).Encode(NewestFormat)}
 	data := EncodeBundle(sent)
 	if got, err := DecodeBundle(data); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %d reports, %v", len(got), err)
 	}
-	for _, bad := range [][]byte{nil, data[:len(data)-1], append([]byte{reportVersion + 1}, data[1:]...)} {
+	for _, bad := range [][]byte{nil, data[:len(data)-1], append([]byte{bundleVersion + 1}, data[1:]...)} {
 		if _, err := DecodeBundle(bad); err == nil {
 			t.Errorf("%d bad bytes passed for a bundle", len(bad))
 		}

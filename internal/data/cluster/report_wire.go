@@ -14,23 +14,28 @@ import (
 // Reports are binary because the control leader decodes one from every node each second. Their layout is in
 // docs/formats/consensus.md.
 
-const reportVersion = 4
+// A cluster sends reports of reportVersion from FormatFront on, and of baseReportVersion until then.
+const baseReportVersion, reportVersion, bundleVersion = 4, 5, 4
 
 var errBadReport = errors.New("a report is malformed, or of a version that this program does not know")
 
-// Encode returns the report as it is sent.
-func (r *Report) Encode() []byte {
-	c := coder{data: append(make([]byte, 0, 1024), reportVersion)}
+// Encode returns the report as it is sent in a cluster of the given format.
+func (r *Report) Encode(format Format) []byte {
+	c := coder{version: reportVersion}
+	if format < FormatFront {
+		c.version = baseReportVersion
+	}
+	c.data = append(make([]byte, 0, 1024), c.version)
 	r.code(&c)
 	return c.data
 }
 
 // DecodeReport reverses Encode.
 func DecodeReport(data []byte) (*Report, error) {
-	if len(data) == 0 || data[0] != reportVersion {
+	if len(data) == 0 || data[0] < baseReportVersion || data[0] > reportVersion {
 		return nil, errBadReport
 	}
-	r, c := new(Report), coder{decoding: true, in: varint.Reader{Rest: data[1:]}}
+	r, c := new(Report), coder{version: data[0], decoding: true, in: varint.Reader{Rest: data[1:]}}
 	r.code(&c)
 	if c.in.Bad || len(c.in.Rest) > 0 {
 		return nil, errBadReport
@@ -40,7 +45,7 @@ func DecodeReport(data []byte) (*Report, error) {
 
 // EncodeBundle joins encoded reports into one message.
 func EncodeBundle(reports [][]byte) []byte {
-	data := []byte{reportVersion}
+	data := []byte{bundleVersion}
 	for _, report := range reports {
 		data = append(binary.AppendUvarint(data, uint64(len(report))), report...)
 	}
@@ -49,7 +54,7 @@ func EncodeBundle(reports [][]byte) []byte {
 
 // DecodeBundle reverses EncodeBundle.
 func DecodeBundle(data []byte) (reports [][]byte, err error) {
-	if len(data) == 0 || data[0] != reportVersion {
+	if len(data) == 0 || data[0] != bundleVersion {
 		return nil, errBadReport
 	}
 	in := varint.Reader{Rest: data[1:]}
@@ -84,6 +89,10 @@ func (r *Report) code(c *coder) {
 	numbers(c, &r.Uptime)
 	numbers(c, &r.NotedScheme)
 	c.flag(&r.Forgetful)
+	if c.version > baseReportVersion {
+		c.float(&r.Usage.Stolen)
+		c.float(&r.Usage.Meters)
+	}
 }
 
 func (a *AsideReport) code(c *coder) {
@@ -160,6 +169,7 @@ func (l *Load) code(c *coder) {
 // A coder either appends the values that it is shown to data, or fills them from in, so that one list of
 // fields serves both ways.
 type coder struct {
+	version  byte
 	decoding bool
 	data     []byte
 	in       varint.Reader

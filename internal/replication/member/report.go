@@ -45,7 +45,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 				if a.Following() {
 					report.Reckoned = a.Reckon()
 				}
-				return report.Encode()
+				return report.Encode(view.Format)
 			})
 			if err == nil {
 				a.followPeer("")

@@ -117,7 +117,7 @@ func TestHalfwayThroughAnExchangeAnElectionNeedsMostOfBothSets(t *testing.T) {
 		for _, id := range c.running {
 			sent.Replicas = append(sent.Replicas, cluster.ReplicaReport{Replica: id, LastIndex: 9, Voters: c.voters, Outgoing: c.outgoing})
 		}
-		report, err := cluster.DecodeReport(sent.Encode())
+		report, err := cluster.DecodeReport(sent.Encode(cluster.NewestFormat))
 		if err != nil || cannotElect(report.Replicas) != c.lost {
 			t.Errorf("%+v was misjudged (%v)", c, err)
 		}

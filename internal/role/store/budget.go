@@ -52,12 +52,18 @@ func (s *Store) budgetStats() BudgetStats {
 	return BudgetStats{s.shared.MeterBytes(), int64(meterShare * float64(s.budget.memory.Load())), s.budget.refused.Load()}
 }
 
-func (s *Store) metersExceed(share float64) bool {
+func (s *Store) metersExceed(share float64) bool { return s.metersFill(share) >= 1 }
+
+// metersFill returns how much of a share of the memory the meters take, or 0 while the memory is not known.
+func (s *Store) metersFill(share float64) float64 {
 	memory := s.budget.memory.Load()
+	if memory <= 0 {
+		return 0
+	}
 	if s.agent.View().Settings.Replicas >= restingFrom {
 		share += restingShare
 	}
-	return memory > 0 && float64(max(s.shared.MeterBytes(), s.budget.awake.Load())) >= share*float64(memory)
+	return float64(max(s.shared.MeterBytes(), s.budget.awake.Load())) / (share * float64(memory))
 }
 
 // A store is crowded once its meters pass meterShare, and overcrowded once they pass movedShare. It is full once they pass that and
@@ -94,6 +100,7 @@ func (s *Store) describeBudget(report *cluster.Report) {
 	forWindows, dormant := int64(windowShare*float64(s.budget.memory.Load())), max(0, awake-s.shared.MeterBytes())
 	s.shared.LimitMemory(max(forWindows-dormant/3, forWindows/2))
 	s.shared.LimitMeterBytes(int64(peakShare * float64(s.budget.memory.Load())))
+	report.Usage.Meters = s.metersFill(meterShare)
 	if s.metersExceed(meterShare) {
 		report.Problems = append(report.Problems, cluster.Problemf("too_many_meters",
 			"Store %s has as many meters as its memory allows, so new ones only trickle in. Stop the sender that invents ids, or add memory or stores.",

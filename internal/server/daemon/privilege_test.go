@@ -181,7 +181,7 @@ func checkRouterReports(s secured) {
 		claim.Addr, claim.Format = router.Addr(), cluster.NewestFormat
 		report := cluster.Report{Identity: claim, Position: view.Position(), Hash: view.Timeline.Hash()}
 		for kind, name := range map[rpc.Kind]string{rpc.KindReport: "c1", rpc.KindPassReport: "s1"} {
-			if _, err := router.Call(s.Process(name).Listen, kind, callPatience, report.Encode()); err == nil || !strings.Contains(err.Error(), "certificate") {
+			if _, err := router.Call(s.Process(name).Listen, kind, callPatience, report.Encode(cluster.NewestFormat)); err == nil || !strings.Contains(err.Error(), "certificate") {
 				s.Errorf("claiming %s to %s: %v", what, name, err)
 			}
 		}
@@ -201,7 +201,7 @@ func checkRouterViews(s secured) {
 	})
 	identity := cluster.Identity{Name: "in5", Host: "in5", Roles: []cluster.Role{cluster.Router}, Addr: router.Addr(), Format: cluster.NewestFormat}
 	report := cluster.Report{Identity: identity, Position: forged.Position(), Hash: view.Timeline.Hash()}
-	_, err = router.Call(s.Process("c1").Listen, rpc.KindReport, callPatience, report.Encode())
+	_, err = router.Call(s.Process("c1").Listen, rpc.KindReport, callPatience, report.Encode(cluster.NewestFormat))
 	must(s.T, err)
 	localtest.Eventually(s.T, func() error {
 		after, err := s.view(router)

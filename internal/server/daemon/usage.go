@@ -33,8 +33,7 @@ type usageMeter struct {
 	files   disk.FS
 	lastAt  time.Time
 	lastCPU time.Duration
-	// The seconds that the process's CPUs had spent idle, and in all, at the last reading.
-	lastIdle, lastTotal float64
+	last    cpuTimes
 }
 
 func newUsageMeter(files disk.FS) *usageMeter { return &usageMeter{files: files, lastAt: time.Now()} }
@@ -45,7 +44,8 @@ func (m *usageMeter) read() cluster.Usage {
 	now, cpu := time.Now(), ownCPU()
 	usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(cores))
 	m.lastAt, m.lastCPU = now, cpu
-	usage.CPU = max(usage.CPU, m.machineCPU())
+	busy, stolen := m.machineCPU()
+	usage.CPU, usage.Stolen = max(usage.CPU, busy), stolen
 	usage.MemoryLimit = memoryLimit()
 	var mappedPages, residentPages int64
 	statm, _ := os.ReadFile("/proc/self/statm")
@@ -56,30 +56,33 @@ func (m *usageMeter) read() cluster.Usage {
 }
 
 // machineCPU returns how busy the CPUs that the process may use have been since the last call. That counts what
-// the process's own time leaves out: the network's work, other programs, and time taken by a hypervisor.
-func (m *usageMeter) machineCPU() float64 {
-	idle, total := cpuSeconds()
-	idled, passed := idle-m.lastIdle, total-m.lastTotal
-	m.lastIdle, m.lastTotal = idle, total
+// the process's own time leaves out: the network's work, other programs, and the part that a hypervisor has stolen.
+func (m *usageMeter) machineCPU() (busy, stolen float64) {
+	before := m.last
+	m.last = readCPUTimes()
+	passed := m.last.total - before.total
 	if passed <= 0 {
-		return 0
+		return 0, 0
 	}
-	return min(1, max(0, 1-idled/passed))
+	busy = min(1, max(0, 1-(m.last.idle-before.idle)/passed))
+	return busy, min(busy, max(0, (m.last.stolen-before.stolen)/passed))
 }
 
 // idleTime returns how long the CPUs that the process may use have been idle in all.
 func idleTime() time.Duration {
-	idle, _ := cpuSeconds()
-	return time.Duration(idle * float64(time.Second))
+	return time.Duration(readCPUTimes().idle * float64(time.Second))
 }
 
-// cpuSeconds adds up the time of the CPUs that the process may use, since the machine started. The
+// cpuTimes are in seconds.
+type cpuTimes struct{ idle, stolen, total float64 }
+
+// readCPUTimes adds up the time of the CPUs that the process may use, since the machine started. The
 // scheduler asks ten times a second, and a general parser of the whole file would then take a
 // hundredth of a core.
-func cpuSeconds() (idle, total float64) {
+func readCPUTimes() (sum cpuTimes) {
 	// A CPU's line counts hundredths of a second in each of its states. The later columns repeat time
 	// that is counted already.
-	const states, idleState, diskState = 8, 3, 4
+	const states, idleState, diskState, stolenState = 8, 3, 4, 7
 	var allowed unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &allowed)
 	stat, _ := os.ReadFile("/proc/stat")
@@ -91,13 +94,16 @@ func cpuSeconds() (idle, total float64) {
 		}
 		for state, text := range strings.Fields(times)[:states] {
 			ticks, _ := strconv.ParseFloat(text, 64)
-			total += ticks / 100
-			if state == idleState || state == diskState {
-				idle += ticks / 100
+			sum.total += ticks / 100
+			switch state {
+			case idleState, diskState:
+				sum.idle += ticks / 100
+			case stolenState:
+				sum.stolen += ticks / 100
 			}
 		}
 	}
-	return idle, total
+	return sum
 }
 
 // machineBoot returns the machine's present boot, at an Elapsed time.
