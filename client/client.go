@@ -124,6 +124,8 @@ type Error struct {
 	body []byte
 	// cut means that the body is no whole JSON, as when the connection broke within it.
 	cut bool
+	// undecided means that the request may still take effect.
+	undecided bool
 }
 
 func (e *Error) Error() string {
@@ -137,8 +139,9 @@ func readError(resp *http.Response) *Error {
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
 	var answer struct {
 		Error
-		Accepted int       `json:"accepted"`
-		Refused  []Refusal `json:"refused"`
+		Accepted  int       `json:"accepted"`
+		Refused   []Refusal `json:"refused"`
+		Undecided bool      `json:"undecided"`
 	}
 	if isPage(resp) {
 		return &Error{Status: resp.StatusCode, Message: "a proxy or another server answered: " + http.StatusText(resp.StatusCode)}
@@ -146,7 +149,7 @@ func readError(resp *http.Response) *Error {
 		return &Error{Status: resp.StatusCode, Message: fmt.Sprintf("%.200s", bytes.TrimSpace(body)), cut: true}
 	}
 	answer.Status, answer.accepted, answer.refused = resp.StatusCode, answer.Accepted, answer.Refused
-	answer.body = body
+	answer.body, answer.undecided = body, answer.Undecided
 	return &answer.Error
 }
 

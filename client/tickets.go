@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -40,8 +41,12 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 	if source == "" {
 		return c.open(ctx, r)
 	}
-	var unanswered error
-	r.retried = func(err error) { unanswered = err }
+	var unanswered, undecided error
+	r.retried = func(err error) {
+		if unanswered = err; mayTakeEffect(err) {
+			undecided = err
+		}
+	}
 	// Another router than the one that found a ticket stale may be cut off, and know no newer one, or hold the order until it is stale again.
 	var refuser *router
 	r.asked = func(to *router) { refuser = to }
@@ -60,9 +65,21 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 		// A router that has yet to hear of the cluster gives an empty ticket, which another may then refuse.
 		lacked := hasStatus(err, http.StatusPreconditionRequired)
 		if !again || !lacked && !hasStatus(err, http.StatusPreconditionFailed) {
+			if err != nil && undecided != nil && !mayTakeEffect(err) {
+				err = fmt.Errorf("an earlier attempt may still take effect (%s); the last got: %w", undecided.Error(), err)
+			}
 			return resp, err
 		}
 	}
+}
+
+// mayTakeEffect reports whether a failed attempt may have reached a router, and has had no refusal that holds for good.
+func mayTakeEffect(err error) bool {
+	if answer, ok := errors.AsType[*Error](err); ok {
+		return answer.undecided || answer.Code == "" && answer.Status >= http.StatusInternalServerError
+	}
+	failure, ok := errors.AsType[*net.OpError](err)
+	return !ok || failure.Op != "dial"
 }
 
 func hasStatus(err error, status int) bool {

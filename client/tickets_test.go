@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,5 +73,30 @@ func TestARenewedTicketIsNotTakenToARouterThatWouldLetItAge(t *testing.T) {
 	defer cancel()
 	if err := mustNew(t, Config{URLs: []string{cutOff.URL, sound.URL}}).Call(ctx, "POST", "/v1/edits", nil, nil); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestARefusalSaysThatAnEarlierAttemptMayTakeEffect(t *testing.T) {
+	for first, open := range map[string]bool{`{"code":"x","undecided":true}`: true, `a proxy's timeout`: true, `{"code":"x"}`: false} {
+		var attempts atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Method == http.MethodGet:
+				_, _ = io.WriteString(w, `{"ticket":"t"}`)
+			case attempts.Add(1) == 1:
+				http.Error(w, first, http.StatusServiceUnavailable)
+			default:
+				http.Error(w, `{"code":"conflict","message":"nothing was done"}`, http.StatusConflict)
+			}
+		}))
+		defer server.Close()
+		c, err := New(Config{URLs: []string{server.URL}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = c.Call(t.Context(), http.MethodPost, "/v1/edits", struct{}{}, nil)
+		if !hasStatus(err, http.StatusConflict) || strings.Contains(err.Error(), "may still take effect") != open {
+			t.Errorf("after %s, the error is %v", first, err)
+		}
 	}
 }

@@ -25,6 +25,19 @@ a lost delete that erased later writes, and a drill's delete carried out on the 
 - With no bucket, or from a view of format 4, a returning node's bequest is listed through the same choice. That took 45 lines, where only listing would have left the operator to retype deletes.
 - Labels are recorded after their commit. Recording first would make a failed import look like lost labels.
 
+## A refusal that holds
+
+A delete got "nothing was done", and was then carried out in 2 of 6 tries. The router's first attempt had timed out but still waited for the bucket, and the refusal was the second's.
+
+| Option | Outcome |
+|---|---|
+| Judge every attempt in the record's turn | Not built. An attempt may also wait in a connection, or in a log whose commit timed out |
+| Give each attempt a deadline | Not built. A timer proves nothing |
+| Spend the sender's ticket | Not built. A retry after a 503 would get a 412 |
+| **The router withdraws its call through control's log, and then asks once more** | Chosen. It costs one commit for each order that fails after an attempt of unknown outcome |
+
+If the withdrawal fails too, the answer says that the outcome is open. The Go client says the same of an attempt that it has left in another router.
+
 ## Costs, and a goal that was missed
 
 An edit costs one more commit and two requests to the bucket, and edits begin one at a time. The record is never pruned.

@@ -2,7 +2,7 @@
 """Control is recovered without a delete of a meter's whole past, and the operator drops it. Late readings of that meter are then written.
 A router that knew of the delete is switched on again, which must erase nothing. With TRIGGER=0 the router stays off.
 
-Before that, a delete of another meter is refused while the cold store is away.
+Before that, the delete is refused while the cold store is away, and does not take effect by itself later.
 """
 import json
 
@@ -18,7 +18,7 @@ def case() -> tuple[bool, str]:
     c.form()
     c.load(2)
     c.cold.kill()
-    code, out = call(c.r.url + "/v1/edits", json.dumps({"kind": "delete", "request_id": "early", "meters": ["a01"]}), timeout=60)[:2]
+    code, out = call(c.r.url + "/v1/edits", json.dumps({"kind": "delete", "request_id": "early", "meters": ["a00"]}), timeout=60)[:2]
     assert code == 503, (code, out)
     c.cold.start()
     time.sleep(3)

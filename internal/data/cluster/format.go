@@ -26,7 +26,7 @@ const (
 	FormatSteps Format = 5
 	// FormatFacts has exchanges, and the facts in a file of labels.
 	FormatFacts Format = 5
-	// FormatOrders has the record of orders in the bucket.
+	// FormatOrders has the record of orders in the bucket, and the calls that routers have withdrawn.
 	FormatOrders Format = 5
 	// FormatFencing has the claims by which a recovery stops its other side.
 	FormatFencing Format = 5

@@ -13,6 +13,8 @@ type Ticket struct {
 	ID uint64
 	// Request is a digest of the order, so that a ticket which is used for another does not get the first one's answer.
 	Request uint64 `json:",omitempty"`
+	// Call is drawn at random by the router that passes the order on. All its attempts bear it, so that it can withdraw them.
+	Call uint64 `json:",omitempty"`
 	// Confirmed is set if control's leader gave the ticket. Any other is good only for recovering control.
 	Confirmed bool `json:",omitempty"`
 	// Renewed is set if the sender has learnt that an earlier ticket was stale, and still wanted the order.
@@ -51,16 +53,18 @@ func (v *View) LossMark() (mark uint64) {
 // DeleteReach is how far past the live time a delete up to the present ends, so that it covers meters whose clocks are a little fast.
 const DeleteReach = 4 * time.Second
 
-// KeptReceipts is how many of the newest receipts a view has.
+// KeptReceipts is how many of the newest receipts a view has, and how many withdrawals.
 const KeptReceipts = 256
 
 // Orders is control's record of what admins have decided, apart from schemes.
-// In an Update it has only the new receipts.
+// In an Update it has only the new receipts and withdrawals.
 type Orders struct {
 	// Count rises with each order that control carries out, edits included.
 	Count uint64 `json:",omitempty"`
 	// Receipts are in order of revision. Edits have a record of their own.
 	Receipts []Receipt `json:",omitempty"`
+	// Withdrawn are the calls that routers have given up, in order of revision. The ID of each is its tickets' Call.
+	Withdrawn []Receipt `json:",omitempty"`
 }
 
 // A Receipt records one order.
@@ -74,18 +78,36 @@ type Receipt struct {
 }
 
 // After returns the receipts of the orders that came after a revision of the view.
-func (o Orders) After(revision uint64) []Receipt {
-	if i := slices.IndexFunc(o.Receipts, func(r Receipt) bool { return r.Revision > revision }); i >= 0 {
-		return o.Receipts[i:]
-	}
-	return nil
+func (o Orders) After(revision uint64) []Receipt { return receiptsAfter(o.Receipts, revision) }
+
+// MayBeWithdrawn reports whether the router has given up a ticket's call, or the ticket is too old to tell.
+func (o Orders) MayBeWithdrawn(ticket Ticket) bool {
+	later := receiptsAfter(o.Withdrawn, ticket.Revision)
+	return len(later) == KeptReceipts || slices.ContainsFunc(o.Withdrawn, func(r Receipt) bool { return r.ID == ticket.Call })
+}
+
+// since returns the changes that came after a revision of the view.
+func (o Orders) since(revision uint64) Orders {
+	return Orders{o.Count, o.After(revision), receiptsAfter(o.Withdrawn, revision)}
 }
 
 // With returns the record after some changes.
 func (o Orders) With(changes Orders) Orders {
-	if len(o.Receipts) > 0 {
-		changes.Receipts = changes.After(o.Receipts[len(o.Receipts)-1].Revision)
+	return Orders{max(o.Count, changes.Count), newestReceipts(o.Receipts, changes.Receipts), newestReceipts(o.Withdrawn, changes.Withdrawn)}
+}
+
+func receiptsAfter(receipts []Receipt, revision uint64) []Receipt {
+	if i := slices.IndexFunc(receipts, func(r Receipt) bool { return r.Revision > revision }); i >= 0 {
+		return receipts[i:]
 	}
-	all := append(slices.Clip(o.Receipts), changes.Receipts...)
-	return Orders{max(o.Count, changes.Count), all[max(0, len(all)-KeptReceipts):]}
+	return nil
+}
+
+// newestReceipts joins two lists that may overlap, and keeps the end.
+func newestReceipts(known, added []Receipt) []Receipt {
+	if len(known) > 0 {
+		added = receiptsAfter(added, known[len(known)-1].Revision)
+	}
+	all := append(slices.Clip(known), added...)
+	return all[max(0, len(all)-KeptReceipts):]
 }

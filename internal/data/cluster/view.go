@@ -155,7 +155,7 @@ func (v *View) Since(have Position) *Update {
 	}
 	u.Settings, u.Tokens, u.Revoked, u.Bucket, u.FormerColdURL = &v.Settings, v.Tokens, v.Revoked, v.Bucket, v.FormerColdURL
 	u.BucketNonce, u.Edits, u.Backups = v.BucketNonce, v.Edits.since(have.Revision), v.Backups
-	u.Orders = Orders{v.Orders.Count, v.Orders.After(have.Revision)}
+	u.Orders = v.Orders.since(have.Revision)
 	u.Record = v.Record
 	u.Schemes, u.Lulls = v.Timeline.After(have.Version), v.Lulls.since(have.Revision)
 	if have.Version < u.Folded {

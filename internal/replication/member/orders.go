@@ -29,6 +29,8 @@ type Admin struct {
 	// avoided are the hosts that must not see the token.
 	avoided []string
 	sender  Sender
+	// call is set while an order with a ticket is being given.
+	call *call
 }
 
 // As returns an Admin whose orders bear the token.
@@ -46,6 +48,7 @@ func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any)
 			}
 		}
 		reply, err = rpc.OrderJSON[Reply](a.agent.Endpoint, addr, kind, timeout, request, a.token)
+		a.call.note(kind, err)
 		if kind == rpc.KindRecover && rpc.CodeOf(err) == rpc.Stale {
 			_ = a.agent.Pull(addr, signOfLife) // Without control, the next ticket comes from this node's view.
 		}
@@ -111,7 +114,7 @@ func (a Admin) Configure(from, to cluster.Settings) error {
 // Reconfigure is Configure for an operator's request. If that changes the cold URL, a store prepares the bucket first.
 func (a Admin) Reconfigure(req cluster.ConfigureRequest) error {
 	prepared := req.To.ColdURL == req.From.ColdURL
-	return a.give(func(ticket cluster.Ticket) (err error) {
+	return a.give(func(a Admin, ticket cluster.Ticket) (err error) {
 		// Control will not carry out an order that another has overtaken, so that one must not mark a bucket either.
 		if !prepared && (ticket.ID == 0 || len(a.agent.View().Orders.After(ticket.Revision)) == 0) {
 			if req.BucketNonce, err = a.PrepareBucket(cluster.BucketRequest{URL: req.To.ColdURL}); err != nil {
@@ -131,7 +134,7 @@ func (a Admin) Recover(req cluster.RecoverRequest) (plan cluster.Recovery, _ err
 	if req.OnlyAsks() {
 		return send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, req)
 	}
-	err := a.give(func(ticket cluster.Ticket) (err error) {
+	err := a.give(func(a Admin, ticket cluster.Ticket) (err error) {
 		plan, err = send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, Ticketed[any]{ticket, req})
 		return err
 	})

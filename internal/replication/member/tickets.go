@@ -114,7 +114,7 @@ func (s Sender) Give(rt sched.Runtime, renew func(stale cluster.Ticket) (cluster
 			return err
 		}
 	}
-	return rpc.Errorf(rpc.Unavailable, "%v", err)
+	return rpc.Errorf(rpc.Unavailable, "the request's tickets have kept going stale for %v", renewFor)
 }
 
 // For returns an Admin that passes on a sender's orders.
@@ -173,13 +173,9 @@ func FirstAnswer[Answer any](a Admin, view *cluster.View, otherwise Answer) (Ans
 	return otherwise, nil
 }
 
-func (a Admin) give(attempt func(cluster.Ticket) error) error {
-	return a.sender.Give(a.agent.Runtime, func(stale cluster.Ticket) (cluster.Ticket, error) { return a.agent.Ticket(stale), nil }, attempt)
-}
-
 // decide is command for an order that would do harm if it arrived late.
 func decide[Reply any](a Admin, kind rpc.Kind, request any) (reply Reply, _ error) {
-	err := a.give(func(ticket cluster.Ticket) (err error) {
+	err := a.give(func(a Admin, ticket cluster.Ticket) (err error) {
 		reply, err = command[Reply](a, kind, Ticketed[any]{ticket, request})
 		return err
 	})

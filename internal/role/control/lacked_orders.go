@@ -149,14 +149,14 @@ func (s *Service) putSeal(d *draft, entries []cluster.Order, choice cluster.Orde
 	after := *d.view
 	after.Incarnation, after.Settings, after.BucketNonce = d.Incarnation, *d.Settings, cmp.Or(d.BucketNonce, after.BucketNonce)
 	if err := s.putEntry(&after, seal); err != nil {
-		return seal, withOutcome("the record of orders could not be sealed, so nothing was done", err)
+		return seal, withOutcome("the record of orders could not be sealed", err)
 	}
 	return seal, nil
 }
 
 // settle carries out a choice on a control that is at work, in the record's turn. It seals the record if that is unsettled or has
-// entries. also, if set, drafts more.
-func (l *leader) settle(view *cluster.View, entries, lacked []cluster.Order, choice cluster.OrderChoice, also func(*draft)) (err error) {
+// entries. also, if set, drafts more, or refuses.
+func (l *leader) settle(view *cluster.View, entries, lacked []cluster.Order, choice cluster.OrderChoice, also func(*draft) error) (err error) {
 	var seal cluster.Order
 	if len(entries) > 0 || view.Record.Unsettled() {
 		trial := &draft{view.Since(view.Position()), view}
@@ -175,14 +175,14 @@ func (l *leader) settle(view *cluster.View, entries, lacked []cluster.Order, cho
 			d.passSeal(entries, lacked, seal, l.agent.Site())
 		}
 		if also != nil {
-			also(d)
+			return also(d)
 		}
 		return nil
 	})
 }
 
 // reviewOrders lists the orders that a working control lacks. Unless the request only asks, it requires a choice, and carries that out.
-func (l *leader) reviewOrders(req cluster.RecoverRequest) (listed []cluster.LackedOrder, _ error) {
+func (l *leader) reviewOrders(ticket cluster.Ticket, req cluster.RecoverRequest) (listed []cluster.LackedOrder, _ error) {
 	if view := l.view(); !view.Record.Foreign && (view.Record.Covers || !view.OrdersInDoubt()) {
 		return nil, nil
 	}
@@ -200,7 +200,12 @@ func (l *leader) reviewOrders(req cluster.RecoverRequest) (listed []cluster.Lack
 			return err
 		}
 		l.log.Warn("an operator has chosen among orders that control lacked", "take", req.Take, "drop", req.Drop)
-		return l.settle(view, entries, lacked, req.OrderChoice, heard)
+		return l.settle(view, entries, lacked, req.OrderChoice, func(d *draft) error {
+			if heard != nil {
+				heard(d)
+			}
+			return checkIssuer(d.view, ticket)
+		})
 	})
 	return listed, err
 }

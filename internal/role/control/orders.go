@@ -33,7 +33,7 @@ func stale(since string) error {
 	return rpc.Errorf(rpc.Stale, "nothing was done, because %s since this request's ticket was taken", since)
 }
 
-// checkIssuer refuses a ticket that does not come from this history of control.
+// checkIssuer refuses a ticket that does not come from this history of control, or whose call has been withdrawn.
 func checkIssuer(view *cluster.View, ticket cluster.Ticket) error {
 	switch {
 	case ticket.ID == 0:
@@ -41,6 +41,8 @@ func checkIssuer(view *cluster.View, ticket cluster.Ticket) error {
 		return rpc.Errorf(rpc.Conflict, "the ticket is another cluster's")
 	case !ticket.Confirmed || ticket.Incarnation != view.Incarnation:
 		return stale("control has come back")
+	case view.Orders.MayBeWithdrawn(ticket):
+		return stale("routers have given up waiting for control")
 	}
 	return nil
 }
@@ -116,6 +118,18 @@ func (l *leader) overtake(none) (none, error) {
 	return none{}, l.amend(func(d *draft) error {
 		d.countOrder(cluster.Receipt{})
 		d.Orders.Count = d.view.Orders.Count
+		return nil
+	})
+}
+
+// withdraw shuts out the attempts of a router's call, whether they wait here, are on their way, or have yet to be made.
+func (l *leader) withdraw(call uint64) (none, error) {
+	return none{}, l.amend(func(d *draft) error {
+		if d.view.Format < cluster.FormatOrders {
+			return errBusy
+		}
+		d.revise()
+		d.Orders.Withdrawn = []cluster.Receipt{{Revision: d.Revision, ID: call}}
 		return nil
 	})
 }

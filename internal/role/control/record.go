@@ -14,14 +14,16 @@ import (
 )
 
 // An order takes three steps: control logs a blank with its id, a store puts it into the next slot, and control commits it. The blank
-// lets a later leader tell its own entry from a copy's. If any step fails the order is void, so it never takes effect after its
-// sender has been turned away. model/orders.pml checks this.
+// lets a later leader tell its own entry from a copy's. If any step fails that attempt is void. model/orders.pml checks this. Another
+// attempt may still be waiting, so only the router that made them can say that nothing was done.
 
 const (
 	recordTimeout = 4 * time.Second
 	// nextStorePause is how long a store may take before another is asked too.
 	nextStorePause = time.Second
 	lookPause      = 10 * time.Second
+
+	unrecorded = "the order could not be recorded"
 )
 
 var errForeign = rpc.Errorf(rpc.Unavailable, "the cold store records orders that control lacks; see `wattshed recover --dry-run`")
@@ -101,7 +103,7 @@ func (l *leader) addPending(d *draft, o cluster.Order) {
 
 func (l *leader) recordAndCommit(fill func(*draft) error) error {
 	if err := l.flush(); err != nil {
-		return withOutcome("nothing was done", err)
+		return withOutcome(unrecorded, err)
 	}
 	var order cluster.Order
 	err := l.amend(func(d *draft) error {
@@ -123,14 +125,14 @@ func (l *leader) recordAndCommit(fill func(*draft) error) error {
 		return err
 	}
 	if err := l.fillSlot(l.view(), order); err != nil {
-		return withOutcome("nothing was done", err)
+		return withOutcome(unrecorded, err)
 	}
 	return l.amend(func(d *draft) error {
 		if err := fill(d); err != nil {
 			return err
 		}
 		if !sameChange(d.order(), order) {
-			return rpc.Errorf(rpc.Unavailable, "nothing was done, since another order came between")
+			return rpc.Errorf(rpc.Unavailable, "another order came between")
 		}
 		return l.passSlot(d, order.ID, false)
 	})

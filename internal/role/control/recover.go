@@ -53,7 +53,7 @@ func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRe
 	if earlier, err := admit(l.view(), ticket); err != nil {
 		return plan, err
 	} else if earlier == nil {
-		if plan.Orders, err = l.reviewOrders(req); err != nil {
+		if plan.Orders, err = l.reviewOrders(ticket, req); err != nil {
 			return plan, err
 		}
 	}

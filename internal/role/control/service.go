@@ -65,6 +65,7 @@ func (s *Service) Start() {
 	handle(s, rpc.KindStatus, (*leader).status)
 	handle(s, rpc.KindTicket, (*leader).ticket)
 	handle(s, rpc.KindOvertake, (*leader).overtake)
+	handle(s, rpc.KindWithdraw, (*leader).withdraw)
 	handle(s, rpc.KindBackupNews, (*leader).hearOfBackup)
 	handle(s, rpc.KindLoad, (*leader).load)
 	handle(s, rpc.KindChange, (*leader).change)

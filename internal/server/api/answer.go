@@ -31,6 +31,8 @@ type errorBody struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
 	Error   string `json:"error"`
+	// Undecided is set if an admin's request may still take effect.
+	Undecided bool `json:"undecided,omitempty"`
 }
 
 func newErrorBody(status int, message string) errorBody {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -75,7 +76,9 @@ func answerLargeJSON(success int, limit int64, call func(*http.Request) (any, er
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
 		answer, err := call(r)
 		if err != nil {
-			writeError(w, statusOfCall(err), err.Error())
+			failure := newErrorBody(statusOfCall(err), err.Error())
+			failure.Undecided = errors.Is(err, member.ErrOutcomeUnknown)
+			writeJSON(w, statusOfCall(err), failure)
 			return
 		}
 		if other, ok := answer.(withStatus); ok {

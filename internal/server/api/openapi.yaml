@@ -758,6 +758,7 @@ components:
         code: &text {type: string}
         message: *text
         error: {type: string, description: The same as message}
+        undecided: {type: boolean, description: "An admin's request may still take effect"}
         accepted: {type: integer, description: "Points not refused, repeats included"}
         refused: {type: array, items: {$ref: "#/components/schemas/Refusal"}}
     Refusal:

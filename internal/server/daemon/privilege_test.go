@@ -154,7 +154,8 @@ func checkOrdersNeedTokens(s secured) {
 		for kind, addr := range map[rpc.Kind]string{
 			rpc.KindToken: control, rpc.KindConfigure: control, rpc.KindChange: control, rpc.KindRetire: control, rpc.KindRecover: control,
 			rpc.KindInit: control, rpc.KindRevoke: control, rpc.KindMaintain: control, rpc.KindAcceptClocks: control, rpc.KindOvertake: control,
-			rpc.KindBucket: s.Process("s1").Listen, rpc.KindBackup: s.Process("s1").Listen, rpc.KindColdHistory: s.Process("s1").Listen,
+			rpc.KindWithdraw: control,
+			rpc.KindBucket:   s.Process("s1").Listen, rpc.KindBackup: s.Process("s1").Listen, rpc.KindColdHistory: s.Process("s1").Listen,
 			rpc.KindExport: s.Process("s1").Listen, rpc.KindBackupNews: control,
 		} {
 			if _, err := rpc.OrderJSON[struct{}](router, addr, kind, callPatience, request, token); rpc.CodeOf(err) != rpc.Denied {

@@ -5,6 +5,9 @@ var orderBugs = []bug{
 	{"an edit takes effect before it is on record", directed(trialFolder, "TestOnlyCuresActWhileTheBucketIsAway"), []edit{
 		{"role/control/record.go", "return o.Edit != nil || keepsMore", "return keepsMore"},
 	}},
+	{"control carries out a withdrawn attempt", directed(trialFolder, "TestARefusedOrderStaysUndone"), []edit{
+		{"data/cluster/orders.go", "return r.ID == ticket.Call", "return false"},
+	}},
 	{"a leader takes its predecessor's entry for a copy's", directed(trialFolder, "TestALeaderThatDiesWithinAnOrderNeedsNoOperator"), []edit{
 		{"role/control/record.go", "len(entries) == 1 && own(entries[0])", "len(entries) == 1 && own(entries[0]) && entries[0].Blank()"},
 	}},

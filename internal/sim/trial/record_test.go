@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
@@ -283,5 +285,43 @@ func TestTwoRecoveriesFromOneViewGiveOutDifferentNumbers(test *testing.T) {
 		if edits := router.node.Agent.View().Edits; numbers[1] <= numbers[0] || len(edits.Records) != 2 {
 			test.Errorf("the deletes got the numbers %v, and the edits are %+v", numbers, edits)
 		}
+	})
+}
+
+// The bucket holds up each entry until the router has answered, so attempts are still waiting in control then.
+func TestARefusedOrderStaysUndone(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		agent := router.node.Agent
+		t.writeKept(router, "load", t.Now())
+		held := false
+		t.cold.Gateway = func(name string, _ func() error) bool {
+			for held && strings.Contains(name, "orders") {
+				t.Sleep(10 * time.Millisecond)
+			}
+			return false
+		}
+		longer := agent.View().Settings
+		longer.ColdRetention *= 2
+		erase := func(admin member.Admin) error { _, err := admin.BeginEdit(deleteOf("kept", math.MaxInt64)); return err }
+		keepLonger := func(admin member.Admin) error { return admin.Configure(agent.View().Settings, longer) }
+		for _, order := range []func(member.Admin) error{erase, keepLonger} {
+			for range 3 {
+				t.Sleep(3 * time.Second)
+				held = true
+				err := t.ask(router, func() error {
+					ticket := agent.Ticket(cluster.Ticket{})
+					t.Sleep(time.Second)
+					return order(agent.As("").For(member.Sender{Ticket: ticket}))
+				})
+				held = false
+				t.Sleep(5 * time.Second)
+				v := agent.View()
+				if !strings.Contains(fmt.Sprint(err), "nothing was done") || v.Edits.Last > 0 || v.Settings.ColdRetention == longer.ColdRetention {
+					test.Errorf("after the answer %q, the edits are %+v and the retention is %v", err, v.Edits.Records, v.Settings.ColdRetention)
+				}
+			}
+		}
+		t.check("the repeated order", t.ask(router, func() error { return keepLonger(agent.As("")) }))
 	})
 }
