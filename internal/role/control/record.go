@@ -106,7 +106,10 @@ func (l *leader) recordAndCommit(fill func(*draft) error) error {
 		return withOutcome(unrecorded, err)
 	}
 	var order cluster.Order
+	// The blank holds the slot after this view's last. A leader that is deposed meanwhile sees later views, whose next slot is another's.
+	var drafted *cluster.View
 	err := l.amend(func(d *draft) error {
+		drafted = d.view
 		untouched := *d.Update
 		if err := fill(d); err != nil {
 			return err
@@ -124,7 +127,7 @@ func (l *leader) recordAndCommit(fill func(*draft) error) error {
 	if err != nil || order.Blank() {
 		return err
 	}
-	if err := l.fillSlot(l.view(), order); err != nil {
+	if err := l.fillSlot(drafted, order); err != nil {
 		return withOutcome(unrecorded, err)
 	}
 	return l.amend(func(d *draft) error {
