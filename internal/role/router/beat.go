@@ -24,15 +24,20 @@ func (r *Router) keepTime() {
 		}
 		made := r.calls.Load() - calls
 		calls += made
-		step, running := r.rhythm.next(int(made))
+		even := beat.Number()%int64(longStep/rpc.BeatLength) == 0
+		next := r.rhythm.next(int(made), !even, r.behind.Load() > 0)
+		for _, a := range next.answers {
+			a.done(a.result)
+		}
+		step := next.step
 		if !r.fewLanes() || r.relays.inUse(r.rt.Elapsed()) {
 			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn, or for a relay.
 		}
 		r.step.Store(int64(step))
-		if !running {
+		if next.stop {
 			return
 		}
-		sending := step < longStep || beat.Number()%int64(longStep/rpc.BeatLength) == 0
+		sending := step < longStep || even
 		if sending && step >= rpc.BeatLength {
 			beat.Strike()
 		}

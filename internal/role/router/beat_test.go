@@ -134,7 +134,11 @@ func TestTooFewConnectionsForTheBeatGetAPartOfIt(t *testing.T) {
 		simulate(t, 1, func(r *rig) {
 			const seconds = 4
 			r.answerIn(3 * time.Millisecond)
-			begin, requests, late := r.Elapsed(), perSecond*seconds, 0
+			begin, requests, late, before := r.Elapsed(), perSecond*(1+seconds), 0, int64(0)
+			r.Go(func() {
+				r.Sleep(time.Second) // in which the router counts them
+				late, before = 0, r.Stats().Calls
+			})
 			_ = sched.Parallel(r.World, senders, senders, func(sender int) error {
 				for i := sender; i < requests; i += senders {
 					due := begin + time.Second*time.Duration(i)/time.Duration(perSecond)
@@ -148,7 +152,7 @@ func TestTooFewConnectionsForTheBeatGetAPartOfIt(t *testing.T) {
 				}
 				return nil
 			})
-			if calls := r.Stats().Calls; late > 0 || calls > seconds*130 {
+			if calls := r.Stats().Calls - before; late > 0 || calls > seconds*130 {
 				t.Errorf("%d a second: %d calls, and %d late answers", perSecond, calls, late)
 			}
 		})
@@ -192,6 +196,96 @@ func TestOneSenderThatWaitsForEachAnswerKeepsEveryBeat(t *testing.T) {
 		answers := 0
 		r.flush(2000, 4, func() { answers, _ = r.waitingSenders(1, 6*time.Second) })
 		if answers < 25 {
+			t.Errorf("it got %d answers a second", answers)
+		}
+	})
+}
+
+// A pool lends the connection that was answered last, and opens another if none is idle and it has fewer than its limit.
+type pool struct {
+	idle          []uint64
+	opened, limit int
+	freed         sched.Watch
+}
+
+func (p *pool) write(r *rig, body string) {
+	p.freed.Await(r.World, sched.Forever, func() bool { return len(p.idle) > 0 || p.opened < p.limit })
+	if len(p.idle) == 0 {
+		p.opened++
+		p.idle = append(p.idle, uint64(p.opened))
+	}
+	connection := p.idle[len(p.idle)-1]
+	p.idle = p.idle[:len(p.idle)-1]
+	r.await(func(done func(Result)) {
+		r.Submit(Submission{[]byte(body), time.Nanosecond, AnswerWithin, connection, done})
+	})
+	p.idle = append(p.idle, connection)
+	p.freed.Changed()
+}
+
+// throughPool sends requests at random times, and returns the calls a second to each group and the longest wait, after a warm-up.
+func (r *rig) throughPool(p *pool, perSecond, seconds int) (calls int, slowest time.Duration) {
+	const warmUp = 3
+	begin, before, requests := r.Elapsed(), int64(0), perSecond*(warmUp+seconds)
+	r.Go(func() {
+		r.Sleep(warmUp * time.Second)
+		before, slowest = r.Stats().Calls, 0
+	})
+	_ = sched.Parallel(r.World, requests, requests, func(int) error {
+		due := r.Between(0, time.Duration(warmUp+seconds)*time.Second)
+		r.Sleep(due)
+		p.write(r, r.lines(3, "amx", 0))
+		slowest = max(slowest, r.Elapsed()-begin-due)
+		return nil
+	})
+	return int(r.Stats().Calls-before) / 3 / seconds, slowest
+}
+
+func TestAPoolOfConnectionsGetsTheLongStep(t *testing.T) {
+	for perSecond, seconds := range map[int]int{100: 60, 250: 30, 1000: 10} {
+		for seed := range uint64(3) {
+			simulate(t, seed, func(r *rig) {
+				r.answerIn(10 * time.Millisecond)
+				calls, slowest := r.throughPool(&pool{limit: 1 << 20}, perSecond, seconds)
+				if t.Log(perSecond, calls, slowest); calls > 14 || slowest > 2*longStep {
+					t.Errorf("%d a second: %d calls a second, and a wait of %v", perSecond, calls, slowest)
+				}
+			})
+		}
+	}
+}
+
+func TestASmallPoolGetsAStepThatItKeepsUpWith(t *testing.T) {
+	for limit, mostCalls := range map[int]int{16: 200, 48: 60, 100: 30} {
+		simulate(t, 1, func(r *rig) {
+			r.answerIn(3 * time.Millisecond)
+			calls, slowest := r.throughPool(&pool{limit: limit}, 1000, 6)
+			if t.Log(limit, calls, slowest); calls > mostCalls || slowest > 2*longStep {
+				t.Errorf("%d connections: %d calls a second, and a wait of %v", limit, calls, slowest)
+			}
+		})
+	}
+}
+
+func TestSendersThatWaitLeaveTheBeatThatAPoolHasEarned(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const senders, callTime = 8, 4 * time.Millisecond
+		r.answerIn(callTime)
+		r.throughPool(&pool{limit: 1 << 20}, 500, 5)
+		r.waitingSenders(senders, time.Second)
+		if got, _ := r.waitingSenders(senders, 2*time.Second); got < senders*int(time.Second/callTime)*9/10 {
+			t.Errorf("%d answers a second", got)
+		}
+	})
+}
+
+func TestALoneWriterKeepsItsRateBesideAFewCollectors(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const callTime = 2 * time.Millisecond
+		r.answerIn(callTime)
+		answers := 0
+		r.flush(30, 6, func() { answers, _ = r.waitingSenders(1, 8*time.Second) })
+		if answers < int(time.Second/callTime)*95/100 {
 			t.Errorf("it got %d answers a second", answers)
 		}
 	})

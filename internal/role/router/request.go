@@ -7,7 +7,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A request is a write whose points are on their way.
@@ -51,11 +50,11 @@ func (r *Router) newRequest(timeout time.Duration, sender uint64, done func(Resu
 // meetSender loads the sender's spare points, and tells the rhythm how long the sender has paused since its last
 // answer.
 func (q *request) meetSender(bytes int) {
-	r, rest := q.router, sched.Forever
+	r, rest := q.router, time.Duration(-1)
 	if last, known := r.senders.find(q.sender); known {
 		rest, q.spare = r.rt.Elapsed()-last.answeredAt, last.spare
 	}
-	r.rhythm.meet(bytes, rest)
+	r.rhythm.meet(q.sender, bytes, rest)
 }
 
 // classify lets an old parcel go as a live one, if the sender has enough spare points.
@@ -97,8 +96,10 @@ func (q *request) release() {
 			r.refused[refusal.Reason].Add(int64(len(refusal.Lines)))
 		}
 	}
+	mayWait := !q.relayed && q.deadline-r.rt.Elapsed() > longStep
 	*q = request{}
 	requests.Put(q)
-	r.rhythm.leave()
-	done(result)
+	if r.rhythm.leave(answer{done, result}, mayWait) {
+		done(result)
+	}
 }

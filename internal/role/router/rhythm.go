@@ -1,115 +1,89 @@
 package router
 
 import (
-	"math"
 	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
+// A call costs far more than a small request, so a busy router gathers requests for a step and sends them together. That costs
+// senders with a schedule a little time. But senders that wait for each answer would lose most of their rate, so they get a step
+// that they can bear, or none. A headcount tells the two apart.
+
 const (
-	// A router tries sending on the beat once its requests overlap and it makes busyCalls calls per beat.
+	// A router gathers requests once they overlap and it makes busyCalls calls per beat.
 	busyCalls = 6
 	// It stops when none have overlapped for calmBeats.
 	calmBeats = 12
 	// idleBeats with no request end the router's task.
 	idleBeats = 25
+	// The rates of traffic are means over about memoryBeats, and the first is known after firstBeats.
+	memoryBeats, firstBeats = 8, 4
 
-	// A sender is hurried if it rests for less than hurriedRest between an answer and its next request. The beat would
-	// slow such a sender, since it waits for each answer.
-	hurriedRest = 4 * rpc.BeatLength
-	// Senders that rest for less than leastRest on the beat have their next request ready, and fall behind.
-	leastRest = rpc.BeatLength / 3
-	// A proxy's connections are hurried too, and only the rate of requests tells them from senders that rest for longer.
-	// It is measured for at least measureBeats off the beat, and then watched for trialBeats.
-	measureBeats, trialBeats = 5, 12
-	// The result of a trial stands for leastVerdict beats, and four times as long each time that it is repeated, up to
-	// mostVerdict. So a wrong result that a stall has caused costs little.
-	leastVerdict, mostVerdict = 12, 750
+	// A connection that has been idle for restedAfter was not waiting for its last answer. One that comes back sooner proves
+	// nothing, since a pool always takes the connection that was answered last.
+	restedAfter = 4 * rpc.BeatLength
+	// No headcount is needed while at most one in returnedShare of the requests comes sooner.
+	returnedShare = 5
 
-	// A sender is leisurely if it sends at most leisurelyBytes after a rest of leisurelyRest. While all but one in leisurelyShare
-	// of the requests of the last leisureBeats came from such senders, the router sends only once in a longStep. Their calls cost
-	// far more than their points, and they do not notice the wait. See journal/collectors.md.
-	longStep                      = 2 * rpc.BeatLength
-	leisurelyRest, leisurelyBytes = 4 * longStep, 64 << 10
-	leisurelyShare, leisureBeats  = 32, 12
+	// The step is longStep while all but one in smallShare of the requests have at most smallBytes, and come on known
+	// connections. See journal/collectors.md.
+	longStep               = 2 * rpc.BeatLength
+	smallShare, smallBytes = 32, 64 << 10
 
-	// For hurried senders the step is a fraction of the beat, and at least shortestStep. It must gather fewRequests or
-	// more. A step that gathers manyRequests saves enough to be longer.
-	shortestStep, fewRequests, manyRequests = rpc.BeatLength / 8, 2, 8
-)
-
-// A tempo is when a router sends.
-type tempo uint8
-
-const (
-	offBeat tempo = iota // at once, or in steps that hurried senders can bear
-	onTrial              // on the beat, unless that slows the senders
-	onBeat
+	// A step that is a part of the beat is at least shortestStep, and must gather fewRequests or more.
+	shortestStep, fewRequests = rpc.BeatLength / 8, 2
 )
 
 // rhythm chooses the step: the time from one sending to the next, or 0 if each request goes as it comes.
 type rhythm struct {
 	mu      sync.Mutex
 	running bool // the router's task is running
-	tempo   tempo
-	open    int     // how many requests have no answer yet
-	calm    int     // beats since two requests were open at once
-	idle    int     // beats since a request was open
-	pause   int     // the beats to wait before the next trial, if the last one failed
-	keep    int     // the beats to stay on the beat, if the last trial passed
-	usual   float64 // arrivals in a beat before the trial
+	open    int  // how many requests have no answer yet
+	calm    int  // beats since two requests were open at once, or two connections took turns
+	idle    int  // beats since a request was open
+	step    time.Duration
 
-	beat, span traffic // in the present beat, and in the whole ones at this tempo
-	recent     traffic // since atLeisure was last decided
-	atLeisure  bool
+	lastSender uint64 // of the last request whose connection had not rested
+
+	beat, recent traffic // of the present beat, and a fading sum of the earlier ones
+	count        headcount
 }
 
-// traffic counts the requests and calls of some beats.
+// traffic counts what happened in some beats.
 type traffic struct {
-	beats, calls, arrivals int
-	hurries                int           // arrivals of hurried senders
-	rested                 time.Duration // the sum of the hurried senders' rests
-	leisurely              int           // arrivals of leisurely senders
-	prompt                 int           // arrivals of senders that rested for under a longStep
+	beats, calls, arrivals float64
+	returned               float64 // arrivals on connections that had not rested
+	small                  float64 // arrivals of at most smallBytes on known connections
 }
 
-func (t traffic) plus(u traffic) traffic {
-	return traffic{t.beats + u.beats, t.calls + u.calls, t.arrivals + u.arrivals, t.hurries + u.hurries, t.rested + u.rested, t.leisurely + u.leisurely, t.prompt + u.prompt}
-}
-
-func (t traffic) hurried() bool { return 5*t.hurries > t.arrivals }
-
-func (t traffic) meanRest() time.Duration { return t.rested / time.Duration(max(t.hurries, 1)) }
-
-func (t traffic) restless() bool { return 2*t.hurries > t.arrivals && t.meanRest() < leastRest }
-
-// atLeisure reports whether the senders can bear a longStep. A single one that waits for each answer cannot.
-func (t traffic) atLeisure() bool {
-	return leisurelyShare*(t.arrivals-t.leisurely) < t.arrivals && t.prompt < t.beats/3
-}
-
-// step returns the longest part of a beat that the senders can bear, or 0 if that would gather too little. They wait for
-// half a step on average, which must be well within their rest.
-func (t traffic) step() time.Duration {
-	if !t.hurried() {
-		return 0
+// fadeInto returns the fading sum t, one beat later.
+func (t traffic) fadeInto(last traffic) traffic {
+	const kept = 1 - 1.0/memoryBeats
+	return traffic{
+		beats:    kept*t.beats + 1,
+		calls:    kept*t.calls + last.calls,
+		arrivals: kept*t.arrivals + last.arrivals,
+		returned: kept*t.returned + last.returned,
+		small:    kept*t.small + last.small,
 	}
-	return max(t.stepWithin(t.meanRest()*3/2, manyRequests), t.stepWithin(t.meanRest()*3/4, fewRequests))
 }
 
-// stepWithin returns the longest step up to a limit, if that would gather so many requests, and otherwise 0.
-func (t traffic) stepWithin(limit time.Duration, requests int) time.Duration {
-	step := rpc.BeatLength / 2
-	for step >= shortestStep && step > limit {
-		step /= 2
+// arrivalsIn returns how many requests usually come in some time.
+func (t traffic) arrivalsIn(length time.Duration) float64 {
+	return t.arrivals / t.beats * float64(length) / float64(rpc.BeatLength)
+}
+
+func (t traffic) mostlyRested() bool { return returnedShare*t.returned <= t.arrivals }
+
+// longestStep returns the step for senders that keep a schedule. One that waits for each answer beside them still gets every beat.
+func (t traffic) longestStep() time.Duration {
+	someoneWaits := t.mostlyRested() && 3*t.returned > t.beats
+	if someoneWaits || smallShare*(t.arrivals-t.small) >= t.arrivals {
+		return rpc.BeatLength
 	}
-	if step < shortestStep || t.arrivals < t.beats*requests*int(rpc.BeatLength/step) {
-		return 0
-	}
-	return step
+	return longStep
 }
 
 // arrive counts a request as open. It reports whether the router's task has to be started.
@@ -118,111 +92,137 @@ func (h *rhythm) arrive() (start bool) {
 	defer h.mu.Unlock()
 	start = !h.running
 	if start {
-		h.running, h.calm, h.pause, h.keep = true, calmBeats, 0, 0
-		h.change(offBeat)
+		h.running, h.calm = true, calmBeats
+		h.beat, h.recent = traffic{}, traffic{}
 	}
 	if h.open > 0 {
 		h.calm = 0
 	}
-	h.open, h.idle = h.open+1, 0
+	h.open++
+	h.idle = 0
 	return start
 }
 
-// meet counts a request of some size, and how long its sender has rested. One that another router passes on does not count, since it
-// follows that router's tempo.
-func (h *rhythm) meet(bytes int, rest time.Duration) {
+// meet counts a request of some size, and how long its connection has been idle, which is negative if it is new. A request that
+// another router passes on does not count, since it follows that router's step.
+func (h *rhythm) meet(sender uint64, bytes int, idle time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.beat.arrivals++
-	if rest < hurriedRest {
-		h.beat.hurries++
-		h.beat.rested += rest
+	if idle < 0 {
+		return
 	}
-	if rest < longStep {
-		h.beat.prompt++
+	if bytes <= smallBytes {
+		h.beat.small++
 	}
-	if rest >= leisurelyRest && rest != sched.Forever && bytes <= leisurelyBytes {
-		h.beat.leisurely++
+	if idle < restedAfter {
+		h.beat.returned++
+		if sender != h.lastSender {
+			h.calm, h.lastSender = 0, sender
+		}
 	}
 }
 
-func (h *rhythm) leave() {
+// leave counts a request as answered. If its answer may wait and a headcount is under way, it keeps the answer and returns false.
+func (h *rhythm) leave(a answer, mayWait bool) (give bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if mayWait && h.count.underWay() {
+		h.count.withheld = append(h.count.withheld, a)
+		return false
+	}
 	h.open--
+	return true
 }
 
-// next ends a beat in which the given number of calls were made. It returns the step from now on, or false if
-// the router's task should end.
-func (h *rhythm) next(calls int) (step time.Duration, running bool) {
+// A cue is what the router does in the next beat.
+type cue struct {
+	step    time.Duration
+	answers []answer // that a headcount has withheld, and that are now to be given
+	stop    bool     // the router's task ends
+}
+
+// next ends a beat in which so many calls were made. odd says that a longStep would not begin now, and pressed that requests wait for credit.
+func (h *rhythm) next(calls int, odd, pressed bool) (c cue) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	last := h.beat.plus(traffic{beats: 1, calls: calls})
-	h.beat, h.span, h.calm = traffic{}, h.span.plus(last), h.calm+1
+	last := h.beat
+	last.calls = float64(calls)
+	h.beat = traffic{}
+	h.calm++
 	if h.open == 0 {
 		h.idle++
 	}
-	h.review(last)
-	if h.recent = h.recent.plus(last); h.recent.beats == leisureBeats {
-		h.atLeisure = h.recent.atLeisure()
-		h.recent = traffic{}
+	if h.count.underWay() {
+		c.answers = h.goOnCounting(last)
+	} else {
+		h.recent = h.recent.fadeInto(last)
+		h.review(odd, pressed)
 	}
 	h.running = h.idle < idleBeats
-	switch {
-	case h.tempo == offBeat:
-		return last.step(), h.running
-	case h.tempo == onBeat && h.atLeisure:
-		return longStep, h.running
+	c.step, c.stop = h.step, !h.running
+	if h.count.underWay() {
+		c.step = min(c.step, rpc.BeatLength) // so that the port reads its connections in each beat
 	}
-	return rpc.BeatLength, h.running
+	return c
 }
 
-// review changes the tempo, given the last beat.
-func (h *rhythm) review(last traffic) {
-	span := h.span
+// goOnCounting adds a beat to the headcount, and returns the withheld answers if that ends it.
+func (h *rhythm) goOnCounting(last traffic) (answers []answer) {
+	found := h.count.add(last.arrivals, h.open)
+	if found == nothingYet {
+		return nil
+	}
+	if found == scheduled {
+		h.step = min(max(2*h.step, rpc.BeatLength), h.recent.longestStep())
+	}
+	answers, h.count.withheld = h.count.withheld, nil
+	h.open -= len(answers)
+	return answers
+}
+
+// review chooses the step, and begins a headcount if one is due.
+func (h *rhythm) review(odd, pressed bool) {
+	recent := h.recent
+	quiet := h.step == 0 && (recent.beats < firstBeats || recent.calls < busyCalls*recent.beats)
 	switch {
 	case h.calm > calmBeats:
-		h.change(offBeat)
-	case h.tempo == offBeat:
-		h.considerTrial()
-	case h.tempo == onBeat && !span.hurried():
-		h.change(onBeat)
-	case h.tempo == onBeat && (span.beats >= h.keep || last.restless()):
-		h.change(offBeat)
-	case h.tempo == onTrial && span.hurried() && (h.slowed() || span.beats > 1 && last.restless()):
-		h.pause, h.keep = longer(h.pause), 0
-		h.change(offBeat)
-	case h.tempo == onTrial && span.beats >= trialBeats:
-		h.pause, h.keep = 0, longer(h.keep)
-		h.change(onBeat)
+		h.step, h.count = 0, headcount{}
+	case quiet:
+	case recent.mostlyRested():
+		h.step = recent.longestStep()
+		h.count.takeAsScheduled(recent.arrivalsIn(rpc.BeatLength))
+	case pressed:
+		h.step = max(h.step, rpc.BeatLength) // The groups hold the senders up, whatever the step.
+	default:
+		if h.count.found == waiting {
+			h.step = h.stepFor(h.count.crowd)
+		}
+		// In the second half of a longStep few answers are due anyway.
+		if usual := recent.arrivalsIn(rpc.BeatLength); h.count.due(usual, h.open, h.step) && (odd || h.step < longStep) {
+			h.count.begin(usual)
+		}
 	}
 }
 
-// considerTrial begins a trial of the beat if the router is busy, and the beat might not slow its senders.
-func (h *rhythm) considerTrial() {
-	span := h.span
-	if span.beats < measureBeats || span.beats < h.pause && span.hurried() {
-		return
+// stepFor returns the next step for senders that can have only a crowd of so many requests open. It is halved while they run out,
+// and doubled while those that are not yet open would last for the added wait.
+func (h *rhythm) stepFor(crowd int) time.Duration {
+	spare := float64(crowd - h.open)
+	step, longer := h.step, max(2*h.step, shortestStep)
+	switch {
+	case 8*spare <= float64(crowd) || step > rpc.BeatLength:
+		step /= 2
+	case longer <= rpc.BeatLength && spare >= h.recent.arrivalsIn(longer-step)*5/4:
+		step = longer
 	}
-	// A proxy's connections rest for only half of any step. Senders that rest for longer have told what they can bear.
-	told := span.step() > 0 && span.meanRest() < rpc.BeatLength
-	if told || span.calls < busyCalls*span.beats && span.step() == 0 {
-		h.pause = 0
-		h.change(offBeat)
-		return
+	if step < shortestStep {
+		return 0
 	}
-	h.usual = float64(span.arrivals) / float64(span.beats)
-	h.change(onTrial)
-}
-
-func longer(verdict int) int { return min(max(4*verdict, leastVerdict), mostVerdict) }
-
-func (h *rhythm) change(to tempo) { h.tempo, h.span = to, traffic{} }
-
-// slowed reports whether arrivals have fallen by an eighth, and by more than chance explains.
-func (h *rhythm) slowed() bool {
-	const deviations = 3
-	expected, seen := h.usual*float64(h.span.beats), float64(h.span.arrivals)
-	chance := math.Sqrt(seen + expected*float64(h.span.beats)/float64(max(measureBeats, h.pause)))
-	return expected-seen > max(expected/8, deviations*chance)
+	for h.recent.arrivalsIn(step) < fewRequests {
+		if step *= 2; step > rpc.BeatLength || h.recent.arrivalsIn(step) > spare {
+			return 0
+		}
+	}
+	return step
 }
