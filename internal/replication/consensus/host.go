@@ -86,6 +86,7 @@ type Host struct {
 	stuck    atomic.Bool
 	carrying atomic.Bool
 	free     atomic.Int64 // bytes of the disk
+	size     atomic.Int64
 	reserve  atomic.Int64
 	owing    atomic.Int64  // what was owed at the last tick, and what entries and copies have been granted since
 	left     atomic.Uint64 // the disk's room

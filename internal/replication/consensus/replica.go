@@ -298,6 +298,7 @@ func (r *Replica) persist(m *pb.Message) {
 	entries := make([]wal.Entry, len(m.Entries))
 	for i, e := range m.Entries {
 		entries[i] = wal.Entry{Stream: r.note.Stream, Index: e.GetIndex(), Term: e.GetTerm(), Type: uint8(e.GetType()), Data: e.Data}
+		r.host.spend(int64(len(e.Data)) + slotBytes)
 	}
 	for i, pos := range r.host.writeWithMarks(entries, notes, r.whenDurable(responses)) {
 		e := entries[i]

@@ -42,18 +42,30 @@ func (h *Host) space() cluster.Usage {
 // answer.
 func (h *Host) spaceLoop() {
 	for ; ; sched.Sleep(h.Runtime, tickInterval) {
-		usage, owed, left := h.space(), h.owed(), roomy
-		net := cluster.Usage{DiskFree: max(0, usage.DiskFree-owed), DiskTotal: usage.DiskTotal}
-		if net.DiskFree < net.Reserve()/2 {
-			left = overfull
-		} else if net.Full(h.full()) {
-			left = full
-		}
+		usage, owed := h.space(), h.owed()
 		h.free.Store(usage.DiskFree)
 		h.owing.Store(owed)
 		h.reserve.Store(usage.Reserve())
-		h.left.Store(uint64(left))
+		h.size.Store(usage.DiskTotal)
+		h.judgeRoom()
 	}
+}
+
+// spend counts entries that go into the log, and will go into files too. A backlog can take a whole reserve between two measurements.
+func (h *Host) spend(bytes int64) {
+	h.free.Add(-bytes)
+	h.owing.Add(bytes)
+	h.judgeRoom()
+}
+
+func (h *Host) judgeRoom() {
+	net, left := cluster.Usage{DiskFree: max(0, h.free.Load()-h.owing.Load()), DiskTotal: h.size.Load()}, roomy
+	if net.DiskFree < net.Reserve()/2 {
+		left = overfull
+	} else if net.Full(h.full()) {
+		left = full
+	}
+	h.left.Store(uint64(left))
 }
 
 // owed returns about how many bytes checkpoints have yet to write. An entry's points may be only in the log and in memory, and the log
@@ -134,11 +146,7 @@ func (h *Host) takes(m *pb.Message) bool {
 	left := h.free.Load() - queued - writes*backlog
 	// A stream of appends that are each small beside what is free would use up what checkpoints are owed.
 	slight := backlog <= h.reserve.Load()/slightPart
-	if !h.leavesLogRoom(left, backlog) || !slight && left < h.kept(0) {
-		return false
-	}
-	h.owing.Add(writes * bytes)
-	return true
+	return h.leavesLogRoom(left, backlog) && (slight || left >= h.kept(0))
 }
 
 // lacksRoom reports whether the replica cannot catch up, or be rid of a damaged file, on this disk. It needs the replica's lock.

@@ -222,21 +222,22 @@ func (t *trial) sendBacklog(at int64) (accepted bool) {
 	return accepted
 }
 
-// This is expected to fail, for about one seed in ten.
 func TestNoBacklogFillsTheSmallestDisk(test *testing.T) {
-	breadth.FullOnly(test, "it searches many seeds")
-	for seed := *firstSeed; seed < *firstSeed+40; seed++ {
-		var free, total int64
+	for seed := *firstSeed; seed < *firstSeed+breadth.Of[uint64](2, 40); seed++ {
 		if err := sim.Run(seed, func(w *sim.World) {
 			t, stores := smallDisks(w, time.Hour, sixPartitions, 8<<20, 32<<20, 32<<20)
+			w.Go(func() {
+				for ; ; w.Sleep(10 * time.Millisecond) {
+					if free, total, _ := stores[0].process.FS().Space(); free < (cluster.Usage{DiskTotal: total}).Reserve()/8 {
+						w.Fail(fmt.Errorf("%d bytes are free", free))
+					}
+				}
+			})
 			for at := t.Now() - int64(30*time.Minute); t.sendBacklog(at); {
 				at += int64(time.Second)
 			}
-			free, total, _ = stores[0].process.FS().Space()
 		}); err != nil {
-			test.Fatal(err)
-		} else if free < (cluster.Usage{DiskTotal: total}).Reserve()/8 {
-			test.Skipf("a known issue: seed %d leaves %d bytes", seed, free)
+			test.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
