@@ -74,8 +74,6 @@ func Start(cfg Config) (*Node, error) {
 		return nil, errors.New("a node needs the addresses of the control members")
 	}
 	cfg.Identity.Format = cluster.NewestFormat
-	n := &Node{cfg: cfg}
-	cfg.Machine.Writes = n.writes
 	agent, err := member.Start(member.Config{
 		Identity: cfg.Identity, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Control: cfg.Control,
 		Fatal: cfg.Fatal, Scheduler: admit.NewScheduler(cfg.Runtime, cfg.Machine),
@@ -84,7 +82,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Agent, n.Edits = agent, edits.New(agent)
+	n := &Node{Agent: agent, Edits: edits.New(agent), cfg: cfg}
 	n.witness = witness.Serve(cfg.Runtime, cfg.FS, cfg.Endpoint, cfg.Identity.Name)
 	if cfg.Identity.Has(cluster.Control) || cfg.Identity.Has(cluster.Store) {
 		if err := n.startReplicas(); err != nil {

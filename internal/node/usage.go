@@ -24,17 +24,6 @@ type Router interface {
 // ReportOn has the node report its router's lines and problems.
 func (n *Node) ReportOn(router Router) { n.gauges.router.Store(&router) }
 
-// writes returns a count that grows while the node takes live writes.
-func (n *Node) writes() int64 {
-	if n.Store != nil {
-		return n.Host.Tally()
-	}
-	if router := n.gauges.router.Load(); router != nil {
-		return (*router).Lines().Stored
-	}
-	return 0
-}
-
 // measure adds the gauges to a report.
 func (n *Node) measure(report *cluster.Report) {
 	g, now := &n.gauges, n.cfg.Runtime.Elapsed()

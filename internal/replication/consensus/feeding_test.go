@@ -22,8 +22,8 @@ func TestANodeWithNoRoomFeedsOneReturningFollowerAtATime(t *testing.T) {
 			p.Go(func() { g.hosts[i].Follow(&view) })
 		}
 		g.w.Sleep(2 * time.Second)
-		var rounds int64
-		leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return rounds }})
+		var used time.Duration // by the writes, which fill the core
+		leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{Idle: func() time.Duration { return 0 }, Used: func() time.Duration { return used }})
 		write := func(n int) {
 			for range n {
 				next := g.w.Elapsed() + 30*time.Millisecond
@@ -32,7 +32,7 @@ func TestANodeWithNoRoomFeedsOneReturningFollowerAtATime(t *testing.T) {
 						t.Fatal(err)
 					}
 				}
-				rounds++
+				used += 30 * time.Millisecond
 				leader.Scheduler.Busy()
 				g.w.Sleep(next - g.w.Elapsed())
 			}

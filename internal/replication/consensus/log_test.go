@@ -76,7 +76,7 @@ func TestALeaderWithNoRoomLetsAFollowerGainSlowly(t *testing.T) {
 		var writes int64
 		leader := g.hosts[0]
 		leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{
-			Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return writes },
+			Cores: 1, Idle: func() time.Duration { return 0 },
 		})
 		write := func() {
 			next := g.w.Elapsed() + period

@@ -19,7 +19,7 @@ func TestALeaderWhoseQueriesStarveRousesASpareThatIsAtEase(t *testing.T) {
 				t.Error("a full processor that no caller notices has moved the lead, or roused the spare")
 			}
 			leader := g.hosts[0]
-			leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{Cores: 1, Idle: g.w.Elapsed, Writes: leader.Tally})
+			leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{Cores: 1, Idle: g.w.Elapsed})
 			g.processes[0].Go(func() { leader.Scheduler.Begin(admit.Query, 0) })
 			if wait := g.write(5 * time.Second); g.replica(want).Leads() == 0 || wait > 250*time.Millisecond {
 				t.Errorf("with the spare %v busy, member %d should lead; writes waited %v", sparesShare, want, wait)

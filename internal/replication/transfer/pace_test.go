@@ -13,7 +13,7 @@ func TestWhatANodeWithNoIdleTimeStillSends(t *testing.T) {
 	for strained, want := range map[bool][2]float64{false: {leastSending, urgentSending}, true: {leastSending, leastSending}} {
 		err := sim.Run(1, func(w *sim.World) {
 			const length = 20 * time.Second
-			machine := admit.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return int64(w.Elapsed()) }}
+			machine := admit.Machine{Cores: 1, Idle: func() time.Duration { return 0 }}
 			p := &Pace{Runtime: w, Scheduler: admit.NewScheduler(w, machine), Strained: func() bool { return strained }}
 			w.Sleep(time.Second)
 			var sent [2]float64

@@ -13,11 +13,10 @@ import (
 
 func TestAStoreRefusesSmallCallsOnlyWhileThoseWaitLongForTheProcessor(t *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
-		var writes int64
-		fullCore := admit.NewScheduler(w, admit.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { writes++; return writes }})
+		fullCore := admit.NewScheduler(w, admit.Machine{Cores: 1})
 		server := query.NewServer(w, fullCore)
 		w.Sleep(time.Second)
-		for range 500 { // These have half of the core, and so take over a second.
+		for range 1300 {
 			w.Go(func() {
 				defer fullCore.Begin(admit.Query, time.Second).End()
 				w.Sleep(time.Millisecond)

@@ -5,133 +5,169 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 const step = 250 * time.Microsecond
 
-// core is one simulated core, of which live writes take a share. A Job computes by sleeping.
+// core is one simulated core, on which live work arrives in beats.
 type core struct {
 	*admit.Scheduler
-	w    *sim.World
-	live float64
-	idle time.Duration
-	busy int // Jobs that are computing
-	most int
+	*sim.Core
+	w *sim.World
+	p *sim.Process
+
+	live      float64       // the part of the core that live work asks for
+	served    time.Duration // what it has had
+	liveDelay time.Duration // the longest that a beat has taken beyond its own work
 }
 
 func onCore(t *testing.T, live float64, script func(*core)) {
 	t.Helper()
-	err := sim.Run(1, func(w *sim.World) {
-		c := &core{w: w, live: live}
-		var writes int64
-		c.Scheduler = admit.NewScheduler(w, admit.Machine{Cores: 1, Idle: func() time.Duration { return c.idle }, Writes: func() int64 { return writes }})
-		w.Go(func() {
-			for used := time.Duration(0); ; {
-				w.Sleep(20 * time.Millisecond)
-				before := used
-				used = c.used(admit.Query, admit.Flush, admit.CatchUp, admit.Scan, admit.Upkeep)
-				c.idle += max(0, time.Duration((1-c.live)*float64(20*time.Millisecond))-(used-before))
-				if c.live > 0 {
-					writes++
-				}
-			}
-		})
+	simulate(t, func(w *sim.World) {
+		machine := w.NewMachine("a")
+		c := &core{Core: machine.AddCore(), w: w, p: machine.Boot(), live: live}
+		c.Scheduler = admit.NewScheduler(c.p, admit.Machine{Idle: c.Idle, Used: c.Own, StandBack: c.p.StandBack})
+		c.p.Go(c.serveLive)
 		script(c)
 	})
-	if err != nil {
-		t.Fatal(err)
+}
+
+func (c *core) serveLive() {
+	const beat = 40 * time.Millisecond
+	for due := c.p.Elapsed(); ; due = max(due+beat, c.p.Elapsed()) {
+		if wait := due - c.p.Elapsed(); wait > 0 {
+			sched.Sleep(c.p, wait)
+		}
+		work := time.Duration(c.live * float64(beat))
+		for left := work; left > 0; left -= step {
+			c.p.Charge(step)
+			c.served += step
+			c.p.StandBack() // as for its next message
+		}
+		c.liveDelay = max(c.liveDelay, c.p.Elapsed()-due-work)
 	}
 }
 
-func (c *core) used(classes ...admit.Class) (sum time.Duration) {
-	for _, class := range classes {
-		sum += c.Stats()[class].Used
+func (c *core) begin(class admit.Class, within time.Duration) *admit.Job {
+	switch class {
+	case admit.Scan:
+		return c.BeginScan(0)
+	case admit.LongQuery:
+		return c.BeginQuery(time.Second)
 	}
-	return sum
+	return c.Begin(class, within)
 }
 
-// work runs a Job that computes for the given length, and returns how long it took.
-func (c *core) work(class admit.Class, within, length time.Duration) time.Duration {
-	start := c.w.Elapsed()
-	var j *admit.Job
-	if class == admit.Scan {
-		j = c.BeginScan(0)
-	} else {
-		j = c.Begin(class, within)
-	}
-	defer j.End()
-	for ; length > 0; length -= step {
-		c.busy++
-		c.most = max(c.most, c.busy)
-		c.w.Sleep(step)
-		c.busy--
-		j.Yield()
-	}
-	return c.w.Elapsed() - start
+// start runs a Job that computes for the given length, and then reports how long it took.
+func (c *core) start(class admit.Class, within, length time.Duration, done func(time.Duration)) {
+	began := c.w.Elapsed()
+	c.p.Go(func() {
+		c.p.Charge(100 * time.Microsecond) // for its request and its answer
+		j := c.begin(class, within)
+		for ; length > 0; length -= step {
+			c.p.Charge(step)
+			j.Yield()
+		}
+		j.End()
+		c.p.StandBack()
+		done(c.w.Elapsed() - began)
+	})
 }
 
+func (c *core) work(class admit.Class, within, length time.Duration) (took time.Duration) {
+	ended := c.w.NewSignal()
+	c.start(class, within, length, func(d time.Duration) {
+		took = d
+		ended.Notify()
+	})
+	ended.Wait(sched.Forever)
+	return took
+}
+
+// flood keeps a class busy. A Query stays one only if it is short.
 func (c *core) flood(class admit.Class, within time.Duration) {
-	c.w.Go(func() { c.work(class, within, time.Hour) })
+	length := time.Hour
+	if class == admit.Query {
+		length = 2 * step
+	}
+	c.start(class, within, length, func(time.Duration) { c.flood(class, within) })
 }
 
-// share returns the part of the core that the classes take, once they have had time to settle.
-func (c *core) share(classes ...admit.Class) float64 {
-	c.w.Sleep(2 * time.Second)
-	before := c.used(classes...)
-	c.w.Sleep(5 * time.Second)
-	return (c.used(classes...) - before).Seconds() / 5
+// shares returns the parts of the core that the classes and live work take, once they have had time to settle.
+func (c *core) shares() (classes [admit.Classes]float64, live float64) {
+	const span = 2 * time.Second
+	c.w.Sleep(time.Second)
+	before, served := c.Stats(), c.served
+	c.liveDelay = 0
+	c.w.Sleep(span)
+	for class, after := range c.Stats() {
+		classes[class] = float64(after.Used-before[class].Used) / float64(span)
+	}
+	return classes, float64(c.served-served) / float64(span)
 }
 
-func TestJobsTakeWhatLiveWritesLeaveButTheReserve(t *testing.T) {
+func near(got, want float64) bool { return got > want-0.03 && got < want+0.03 }
+
+func TestAJobTakesAllThatLiveWorkLeavesAndHardlyDelaysIt(t *testing.T) {
 	onCore(t, 0, func(c *core) {
 		c.flood(admit.Upkeep, time.Hour)
-		for _, want := range []struct{ live, least, most float64 }{{0, 0.99, 1.01}, {0.6, 0.2, 0.3}, {0.2, 0.6, 0.7}, {1, 0.04, 0.06}, {0, 0.99, 1.01}} {
-			c.live = want.live
-			if got := c.share(admit.Upkeep); got < want.least || got > want.most {
-				t.Errorf("beside writes that take %v, a job took %.2f; want %v to %v", want.live, got, want.least, want.most)
+		for _, c.live = range []float64{0, 0.6, 0.2, 0.9} {
+			classes, live := c.shares()
+			if !near(live, c.live) || !near(classes[admit.Upkeep], 1-c.live) || c.liveDelay > 4*time.Millisecond {
+				t.Errorf("live work that asks for %v got %.2f, up to %v late, and the job %.2f", c.live, live, c.liveDelay, classes[admit.Upkeep])
 			}
 		}
 	})
 }
 
-func TestAFloodOfQueriesStarvesNoClass(t *testing.T) {
-	onCore(t, 0.3, func(c *core) {
-		for range 20 {
-			c.flood(admit.Query, time.Second)
-		}
-		for _, class := range []admit.Class{admit.Flush, admit.CatchUp, admit.Scan, admit.Upkeep} {
-			c.flood(class, time.Hour)
-		}
-		for class, least := range [admit.Classes]float64{0.25, 0.09, 0.04, 0.09, 0.04} {
-			if got := c.share(admit.Class(class)); got < least {
-				t.Errorf("%v got %.3f of the core; want at least %v", admit.Class(class), got, least)
+func TestEveryClassHasItsFloorOfAFullCore(t *testing.T) {
+	onCore(t, 2, func(c *core) {
+		for class := range admit.Classes {
+			for range 20 {
+				c.flood(class, time.Hour)
 			}
 		}
-		if got := c.share(admit.Query, admit.Flush, admit.CatchUp, admit.Scan, admit.Upkeep); got > 0.62 {
-			t.Errorf("the jobs took %.2f of a core of which writes need 0.3", got)
+		classes, live := c.shares()
+		for class, weight := range [admit.Classes]float64{1, 0.25, 0.2, 0.15, 0.05, 0.05} {
+			// A duty's Jobs also get a slice in each second.
+			if got := classes[class] / live; got < 0.9*weight || got > weight+0.15 {
+				t.Errorf("%v got %.2f of what live work got; want %v", admit.Class(class), got, weight)
+			}
 		}
 	})
 }
 
 func TestHundredsOfWaitingQueriesKeepToTheirShare(t *testing.T) {
-	onCore(t, 1, func(c *core) {
+	onCore(t, 2, func(c *core) {
 		for range 500 {
-			c.flood(admit.Query, time.Second)
+			c.start(admit.Query, time.Second, time.Hour, nil)
 		}
-		if got := c.share(admit.Query); got < 0.18 || got > 0.22 {
-			t.Errorf("queries took %.2f of a core that writes fill", got)
+		c.w.Sleep(2 * time.Second)
+		if classes, live := c.shares(); !near(live, 0.8) || !near(classes[admit.LongQuery], 0.2) {
+			t.Errorf("queries that run on took %.2f of a core that writes fill, and left %.2f", classes, live)
+		}
+	})
+}
+
+func TestSharesAreOfTheTimeThatTheProcessGets(t *testing.T) {
+	onCore(t, 2, func(c *core) {
+		c.Stolen, c.Shared = 0.5, true
+		c.flood(admit.Upkeep, -time.Minute)
+		if _, live := c.shares(); live < 0.2 || live > 0.4 || c.Spare() > 0.05 {
+			t.Errorf("beside an overdue job on half a core, live work got %.2f, and %.2f is spare", live, c.Spare())
 		}
 	})
 }
 
 func TestAnOverdueJobGetsHalfOfAFullCoreAndShowsItsArrears(t *testing.T) {
-	onCore(t, 1, func(c *core) {
+	onCore(t, 2, func(c *core) {
 		c.flood(admit.Upkeep, -time.Minute)
-		if got := c.share(admit.Upkeep); got < 0.45 || got > 0.55 {
-			t.Errorf("an overdue job got %.2f of the core", got)
+		if classes, _ := c.shares(); !near(classes[admit.Upkeep], 0.5) {
+			t.Errorf("an overdue job got %.2f of the core", classes[admit.Upkeep])
 		}
-		if got := c.Stats()[admit.Upkeep].Arrears; got != time.Minute+7*time.Second {
+		if got := c.Stats()[admit.Upkeep].Arrears.Round(time.Second); got != time.Minute+3*time.Second {
 			t.Errorf("the arrears are %v", got)
 		}
 	})
@@ -139,10 +175,10 @@ func TestAnOverdueJobGetsHalfOfAFullCoreAndShowsItsArrears(t *testing.T) {
 
 func TestWorkThatFallsBehindTakesOnlyWhatItNeedsAndStaysWithinItsBound(t *testing.T) {
 	for _, need := range []float64{0.2, 0.45} {
-		onCore(t, 1, func(c *core) {
+		onCore(t, 2, func(c *core) {
 			const period = 4 * time.Second
 			begin, arrears, most := c.w.Elapsed(), time.Duration(0), 0.0
-			for i := range 60 {
+			for i := range 30 {
 				due, length := begin+time.Duration(i+1)*period, time.Duration(need*float64(period))
 				c.w.Sleep(due - period - c.w.Elapsed())
 				most = max(most, float64(length)/float64(c.work(admit.Upkeep, due-c.w.Elapsed(), length)))
@@ -155,54 +191,91 @@ func TestWorkThatFallsBehindTakesOnlyWhatItNeedsAndStaysWithinItsBound(t *testin
 	}
 }
 
-func TestBytesForAPeerThatCatchesUpTakeOnlyTheRoomThatIsLeft(t *testing.T) {
-	for _, want := range []struct{ live, least, most float64 }{{0.2, 0.55, 0.7}, {0.7, 0.1, 0.2}, {1, 0.01, 0.05}} {
-		onCore(t, want.live, func(c *core) {
-			c.w.Go(func() {
-				for ; ; c.w.Sleep(5 * time.Millisecond) {
-					for i := 0; i < 4 && c.MaySend(256<<10); {
-						i++
-					}
-				}
-			})
-			if got := c.share(admit.CatchUp); got < want.least || got > want.most {
-				t.Errorf("beside writes that take %v, sending took %.2f; want %v to %v", want.live, got, want.least, want.most)
+func TestSpareTimeIsWhatMoreLiveWorkCouldHave(t *testing.T) {
+	for name, want := range map[string]struct {
+		beside      func(*core)
+		least, most float64
+	}{
+		"nothing else":     {func(*core) {}, 0.57, 0.63},
+		"a scan":           {func(c *core) { c.flood(admit.Scan, 0) }, 0.45, 0.6},
+		"upkeep":           {func(c *core) { c.flood(admit.Upkeep, time.Hour) }, 0.55, 0.63},
+		"overdue upkeep":   {func(c *core) { c.flood(admit.Upkeep, -time.Second) }, 0, 0.03},
+		"a flush":          {func(c *core) { c.flood(admit.Flush, time.Hour) }, 0, 0.03},
+		"another program":  {func(c *core) { c.Stolen, c.Shared = 0.3, true }, 0, 0.03},
+		"a hypervisor too": {func(c *core) { c.Stolen = 0.4 }, 0.2, 0.45},
+	} {
+		onCore(t, 0.4, func(c *core) {
+			want.beside(c)
+			for range 50 {
+				c.w.Sleep(100 * time.Millisecond)
+				c.Spare()
 			}
-			if got := c.Busy(); got < want.live-0.1 || got > want.live+0.1 {
-				t.Errorf("writes that take %v count as %.2f", want.live, got)
+			if got := c.Spare(); got < want.least || got > want.most {
+				t.Errorf("with writes that take 0.4 and %s, %.2f is spare; want %v to %v", name, got, want.least, want.most)
 			}
 		})
 	}
 }
 
-func TestAShortQueryPassesLongWork(t *testing.T) {
-	onCore(t, 0.5, func(c *core) {
-		c.flood(admit.Upkeep, time.Hour)
-		c.flood(admit.Query, time.Second)
-		c.w.Sleep(2 * time.Second)
-		for range 100 {
-			c.w.Sleep(33 * time.Millisecond)
+func TestBytesForAPeerThatCatchesUpTakeSpareTimeOrTheirFloor(t *testing.T) {
+	for _, want := range []struct{ live, least, most float64 }{{0.2, 0.45, 0.6}, {0.7, 0.15, 0.28}, {2, 0.015, 0.05}} {
+		onCore(t, want.live, func(c *core) {
+			c.p.Go(func() {
+				for ; ; sched.Sleep(c.p, 2*time.Millisecond) {
+					if c.MaySend(256 << 10) {
+						c.p.Charge(2 * time.Millisecond)
+					}
+				}
+			})
+			if classes, _ := c.shares(); classes[admit.CatchUp] < want.least || classes[admit.CatchUp] > want.most {
+				t.Errorf("beside writes that ask for %v, sending took %.2f; want %v to %v", want.live, classes[admit.CatchUp], want.least, want.most)
+			}
+		})
+	}
+}
+
+func TestAShortQueryPassesAllOtherWorkOnAFullCore(t *testing.T) {
+	onCore(t, 2, func(c *core) {
+		for range 64 {
+			c.flood(admit.Scan, 0)
+			c.flood(admit.LongQuery, 0)
+		}
+		for _, duty := range []admit.Class{admit.Flush, admit.CatchUp, admit.Upkeep} {
+			c.flood(duty, -time.Minute)
+		}
+		c.w.Sleep(time.Second)
+		for range 200 {
+			c.w.Sleep(7 * time.Millisecond)
 			if took := c.work(admit.Query, time.Second, 2*step); took > 15*time.Millisecond {
-				t.Errorf("a query of %v took %v", 2*step, took)
+				t.Fatalf("a query of %v took %v", 2*step, took)
 			}
 		}
-		if c.most != 1 {
-			t.Errorf("%d jobs ran at once on one core", c.most)
+	})
+}
+
+func TestAQueryThatRunsOnStillPassesLists(t *testing.T) {
+	onCore(t, 0.5, func(c *core) {
+		for range 64 {
+			c.flood(admit.LongQuery, 0)
+		}
+		c.w.Sleep(2 * time.Second)
+		if took := c.work(admit.Query, time.Second, 10*time.Millisecond); took > 40*time.Millisecond {
+			t.Errorf("a query of 10 ms took %v", took)
 		}
 	})
 }
 
 func TestScansShareACoreEquallyWhateverTheirAge(t *testing.T) {
 	onCore(t, 0, func(c *core) {
-		for range 49 {
+		for range 19 {
 			c.flood(admit.Scan, 0)
 		}
-		c.w.Sleep(time.Minute)
+		c.w.Sleep(5 * time.Second)
 		if took := c.work(admit.Scan, 0, 20*time.Millisecond); took > 30*time.Millisecond {
 			t.Errorf("a short scan took %v", took)
 		}
-		if took := c.work(admit.Scan, 0, time.Second); took < 45*time.Second || took > 51*time.Second {
-			t.Errorf("a second's work took %v as one of 50 scans", took)
+		if took := c.work(admit.Scan, 0, time.Second); took < 17*time.Second || took > 21*time.Second {
+			t.Errorf("a second's work took %v as one of 20 scans", took)
 		}
 		if got := c.Stats()[admit.Scan].Arrears; got != 0 {
 			t.Errorf("long scans count as %v overdue", got)
@@ -210,28 +283,13 @@ func TestScansShareACoreEquallyWhateverTheirAge(t *testing.T) {
 	})
 }
 
-func TestScansLeaveNoDebtForSmallQueries(t *testing.T) {
-	onCore(t, 0.7, func(c *core) {
-		for range 64 {
-			c.flood(admit.Scan, 0)
-		}
-		c.w.Sleep(2 * time.Second)
-		for range 50 {
-			c.w.Sleep(100 * time.Millisecond)
-			if took := c.work(admit.Query, time.Second, 4*time.Millisecond); took > 8*time.Millisecond {
-				t.Fatalf("a query of 4 ms took %v", took)
-			}
-		}
-	})
-}
-
 func TestFlushesFinishOneAfterTheOther(t *testing.T) {
 	onCore(t, 0, func(c *core) {
 		var second time.Duration
-		c.w.Go(func() { second = c.work(admit.Flush, 2*time.Minute, 300*time.Millisecond) })
+		c.start(admit.Flush, 2*time.Minute, 300*time.Millisecond, func(took time.Duration) { second = took })
 		first := c.work(admit.Flush, time.Minute, 300*time.Millisecond)
 		c.w.Sleep(time.Second)
-		if first > 310*time.Millisecond || second < 590*time.Millisecond || second > 620*time.Millisecond {
+		if first > 320*time.Millisecond || second < 590*time.Millisecond || second > 620*time.Millisecond {
 			t.Errorf("two flushes of 300 ms took %v and %v", first, second)
 		}
 	})
@@ -239,10 +297,10 @@ func TestFlushesFinishOneAfterTheOther(t *testing.T) {
 
 func TestAJobThatBlocksHoldsNoOtherUp(t *testing.T) {
 	onCore(t, 0, func(c *core) {
-		c.w.Go(func() {
+		c.p.Go(func() {
 			j := c.Begin(admit.Query, time.Second)
-			j.Aside(func() { c.w.Sleep(time.Second) })
-			c.w.Sleep(time.Hour)
+			j.Aside(func() { sched.Sleep(c.p, time.Second) })
+			sched.Sleep(c.p, time.Hour)
 		})
 		for range 20 {
 			c.w.Sleep(100 * time.Millisecond)
@@ -253,54 +311,33 @@ func TestAJobThatBlocksHoldsNoOtherUp(t *testing.T) {
 	})
 }
 
-func TestAScanHasRunOnlyForItsOwnSlices(t *testing.T) {
+func TestAReadThatDoesNotWaitKeepsItsSlice(t *testing.T) {
 	onCore(t, 0, func(c *core) {
-		j := c.BeginScan(time.Minute)
-		c.w.Sleep(2 * time.Millisecond)
-		if j.Yield(); j.Ran() != 2*time.Millisecond {
-			t.Errorf("it has run for %v", j.Ran())
-		}
+		c.flood(admit.Scan, 0)
+		c.p.Go(func() {
+			j := c.BeginScan(0)
+			began := c.p.Elapsed()
+			for range 10 {
+				j.Aside(func() { c.p.Charge(step / 5) })
+			}
+			if took := c.p.Elapsed() - began; took != 2*step {
+				t.Errorf("ten reads from memory took %v", took)
+			}
+		})
+		c.w.Sleep(time.Second)
 	})
 }
 
-func TestScansGetWhatSmallQueriesLeaveOfAFifthOfAFullCore(t *testing.T) {
-	for _, want := range []struct {
-		gap         time.Duration // between queries of a millisecond
-		least, most float64
-	}{{time.Hour, 0.18, 0.22}, {30 * time.Millisecond, 0.13, 0.18}, {0, 0.09, 0.11}} {
-		onCore(t, 1, func(c *core) {
-			c.flood(admit.Scan, 0)
-			c.w.Go(func() {
-				for ; ; c.w.Sleep(want.gap) {
-					c.work(admit.Query, time.Second, time.Millisecond)
-				}
-			})
-			if got := c.share(admit.Scan); got < want.least || got > want.most {
-				t.Errorf("beside a small query every %v, scans took %.2f; want %v to %v", want.gap, got, want.least, want.most)
+func TestAJobHasRunOnlyForItsOwnSlicesAndCharges(t *testing.T) {
+	onCore(t, 0, func(c *core) {
+		c.p.Go(func() {
+			j := c.BeginScan(time.Minute)
+			c.p.Charge(2 * time.Millisecond)
+			j.Aside(func() { sched.Sleep(c.p, time.Second) })
+			if j.Charge(time.Millisecond); j.Ran() != 3*time.Millisecond || c.Stats()[admit.Scan].Used != j.Ran() {
+				t.Errorf("it has run for %v", j.Ran())
 			}
 		})
-	}
-}
-
-func TestHundredsOfQuickQueriesASecondPassOverdueWorkOnAFullCore(t *testing.T) {
-	onCore(t, 1, func(c *core) {
-		overdue := []admit.Class{admit.Flush, admit.CatchUp, admit.Upkeep}
-		for _, class := range overdue {
-			c.flood(class, -time.Minute)
-		}
-		var longest time.Duration
-		c.w.Go(func() {
-			for ; ; c.w.Sleep(time.Second / 260) {
-				c.w.Go(func() { longest = max(longest, c.work(admit.Query, time.Second, time.Millisecond)) })
-			}
-		})
-		for _, class := range overdue {
-			if got := c.share(class); got < 0.04 {
-				t.Errorf("%v got %.2f of the core", class, got)
-			}
-		}
-		if longest == 0 || longest > 100*time.Millisecond {
-			t.Errorf("a query of a millisecond took %v", longest)
-		}
+		c.w.Sleep(2 * time.Second)
 	})
 }

@@ -3,31 +3,21 @@ package cold
 import (
 	"testing"
 	"time"
-
-	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
 )
 
-// The other chores take a whole width in each Step, so one handover for each Step would never gain on the backlog.
-func TestABacklogGoesColdBesideSlowChores(t *testing.T) {
-	r := coldtest.NewMerging(t)
-	_, k := newLeader(r)
-	r.MustRun(k, r.Config.HotRetention, time.Second)
-	width := k.ages.widths[0]
-	r.Clock += 12 * width
-	k.chores = append(k.chores, chore{run: func() (bool, error) {
-		r.Clock += width
-		return true, nil
-	}})
-	for range 6 {
-		r.Seal()
-		if _, err := k.Step(); err != nil {
-			t.Fatal(err)
+func TestOnlyLagThatGrowsWithTheClockCounts(t *testing.T) {
+	var b backlog
+	for _, step := range []struct{ now, lag, want time.Duration }{
+		{0, 500, 0},     // what it inherits
+		{100, 500, 10},  // it must gain a little
+		{200, 300, 0},   // it has
+		{300, 0, 0},     // and has caught up
+		{400, 100, 100}, // it stands still
+		{401, 901, 101}, // the retention is shortened
+		{501, 901, 111},
+	} {
+		if got := b.observe(step.lag*time.Second, step.now*time.Second); got.Round(time.Second) != step.want*time.Second {
+			t.Errorf("at second %d, %v of a lag of %d s counts; want %d s", step.now, got, step.lag, step.want)
 		}
 	}
-	r.Seal()
-	k.renew()
-	if due := (k.dueBelow() - r.Applied.Below) / width; due > 1 {
-		t.Errorf("%d widths are still due to go cold", due)
-	}
-	audit(r, r.Applied)
 }

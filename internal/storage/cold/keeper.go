@@ -74,6 +74,7 @@ type Keeper struct {
 	coldWanted atomic.Bool
 	// handoverEnded is when the handovers last ended their turn.
 	handoverEnded time.Duration
+	backlog       backlog
 	uploading     uint64 // the intent of the upload under way
 	answered      uint64 // the last intent that left no request on its way
 	copied        bool   // whether all of that upload's summaries were copied from other files
@@ -228,6 +229,12 @@ func (k *Keeper) withUploadTurn(job func() (bool, error)) (bool, error) {
 func (k *Keeper) labour(within time.Duration, work func(*objstore.Labour) error) error {
 	if k.task != catalog.MirroringLate {
 		within = max(within, k.settings.LateWindow)
+	}
+	// A Keeper does one chore at a time. So whatever it does holds up the next handover, and takes over that one's deadline.
+	if k.task == catalog.Uploading {
+		if left, due := k.handoverLeft(); due {
+			within = min(within, left)
+		}
 	}
 	return k.tier.Labour(k.scheduler, within, func(l *objstore.Labour) error {
 		if k.task == catalog.Uploading {

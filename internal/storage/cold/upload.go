@@ -35,6 +35,7 @@ func (k *Keeper) handOverInTurn() (worked bool, _ error) {
 
 // handOver makes the oldest sealed and aged width of hot time cold.
 func (k *Keeper) handOver() (bool, error) {
+	k.handoverLeft() // The backlog tells a jump from slow work only if it looks often.
 	if _, due := k.nextHandover(); !due {
 		return false, nil
 	}

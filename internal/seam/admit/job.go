@@ -1,0 +1,193 @@
+package admit
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// slice is how long a Job runs before it asks again.
+	slice = time.Millisecond
+	// A wait of under briefWait does not end a slice. It is a read that might have gone to a disk, and did not.
+	briefWait = slice / 4
+	// longestSlice bounds the bill for one slice. A longer one has blocked, and its thread has done other work meanwhile.
+	longestSlice = 20 * slice
+	// quickTime is how long a small query's page runs as a Query. After that it is a LongQuery.
+	quickTime = 2 * slice
+	// pageCost is what a read is billed for receiving its request and sending its answer. For a short one those cost more than its
+	// slices do.
+	pageCost = 100 * time.Microsecond
+	// A long read falls back in its queue by aging times the time that it has had, so short ones pass long ones. It falls back by
+	// maxHandicap at most, so however many new ones come, it gets a slice that often.
+	aging, maxHandicap = 20, time.Second
+)
+
+// Job is one piece of work of one task. A nil Job is valid, and never waits.
+type Job struct {
+	scheduler  *Scheduler
+	queue      *queue
+	begun, due time.Duration
+	place      time.Duration // in its queue, where the lowest is first
+	earlier    time.Duration // how long its query had run before it, or is expected to
+	ran        time.Duration
+	signal     sched.Signal
+
+	// These describe its present slice.
+	since      time.Duration // when that began, or the wait for it
+	thread     int
+	threadUsed time.Duration
+	vacant     bool // no live work was ready when it began
+	aside      bool
+}
+
+// Begin waits for a Job's first slice, and End must follow. The Job is overdue once within has passed, which may be negative for
+// work that is late already. A duty runs the Job that is due first, and so finishes one before the next.
+func (s *Scheduler) Begin(class Class, within time.Duration) *Job { return s.begin(class, within, 0) }
+
+// BeginScan is Begin for a part of a large query that has run for so long already. Scans take slices in turn, and those that have
+// run least get more of them. A scan is never overdue.
+func (s *Scheduler) BeginScan(ran time.Duration) *Job { return s.begin(Scan, sched.Forever, ran) }
+
+// BeginQuery is Begin for the page of a small query that is expected to take so long.
+func (s *Scheduler) BeginQuery(expected time.Duration) *Job {
+	if expected >= quickTime {
+		return s.begin(LongQuery, sched.Forever, expected)
+	}
+	return s.begin(Query, sched.Forever, 0)
+}
+
+func (s *Scheduler) begin(class Class, within, earlier time.Duration) *Job {
+	if s == nil {
+		return nil
+	}
+	now := s.rt.Elapsed()
+	j := &Job{scheduler: s, begun: now, due: sched.Forever, earlier: earlier}
+	if within != sched.Forever {
+		j.due = now + within
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.join(j, class, now)
+	s.await(j, now)
+	return j
+}
+
+// Yield must be called after each few hundred microseconds of work, with no mutex held. Within a slice it costs one reading
+// of the clock. After one it waits for the next: a read until its turn, and a duty for a second at most.
+func (j *Job) Yield() {
+	if j == nil {
+		return
+	}
+	s := j.scheduler
+	now := s.rt.Elapsed()
+	if now-j.since < slice {
+		return
+	}
+	used := j.used(now)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !j.aside {
+		s.endSlice(j, used, now)
+		s.await(j, now)
+	}
+}
+
+// Aside runs a wait for a peer, a disk or the cold store. Other Jobs may have the core meanwhile.
+func (j *Job) Aside(wait func()) {
+	if j == nil {
+		wait()
+		return
+	}
+	s := j.scheduler
+	left := s.rt.Elapsed()
+	outermost := s.stepAside(j, left)
+	if wait(); !outermost {
+		return
+	}
+	now := s.rt.Elapsed()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j.aside = false
+	s.activate(j.queue, now)
+	if now-left >= briefWait {
+		// Its thread has gone on to other tasks, so only the clock can tell what it had used.
+		s.endSlice(j, min(left-j.since, lease), now)
+		s.await(j, now)
+	}
+}
+
+// Charge bills the Job for work that other tasks have done for it, such as fetching from the cold store. It is for the Job's own task.
+func (j *Job) Charge(cost time.Duration) {
+	if j == nil {
+		return
+	}
+	s := j.scheduler
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j.ran += cost
+	s.bill(j.queue, cost, false, s.rt.Elapsed())
+}
+
+// Ran returns the processor time that the Job has had before its present slice. It is for the Job's own task.
+func (j *Job) Ran() time.Duration {
+	if j == nil {
+		return 0
+	}
+	return j.ran
+}
+
+// End finishes the Job.
+func (j *Job) End() {
+	if j == nil {
+		return
+	}
+	s := j.scheduler
+	now := s.rt.Elapsed()
+	used := j.used(now)
+	if j.queue.class.reads() {
+		used += pageCost
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.endSlice(j, used, now)
+	s.leave(j)
+	s.wakeFirst(now)
+}
+
+// wake ends a sleep of the Job. One that has never slept is about to look at its queue anyway.
+func (j *Job) wake() {
+	if j.signal != nil {
+		j.signal.Notify()
+	}
+}
+
+// startClock notes the start of a slice.
+func (j *Job) startClock(now time.Duration) {
+	j.since = now
+	if thread := j.scheduler.machine.Thread; thread != nil {
+		j.thread, j.threadUsed = thread()
+	}
+}
+
+// used returns the processor time of the present slice. On a core that other programs share, the clock would overstate it.
+func (j *Job) used(now time.Duration) time.Duration {
+	elapsed := now - j.since
+	if thread := j.scheduler.machine.Thread; thread != nil {
+		if id, used := thread(); id == j.thread {
+			return min(elapsed, used-j.threadUsed, longestSlice)
+		}
+	}
+	return min(elapsed, lease)
+}
+
+// nextPlace returns where the Job joins its queue.
+func (j *Job) nextPlace(now time.Duration) time.Duration {
+	switch j.queue.class {
+	case Query:
+		return j.begun
+	case LongQuery, Scan:
+		return now + aging*min(j.earlier+j.ran, maxHandicap/aging)
+	}
+	return j.due
+}

@@ -1,0 +1,76 @@
+package admit
+
+import (
+	"encoding/binary"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Thread is Machine.Thread for a real process.
+func Thread() (id int, used time.Duration) {
+	var spent unix.Timespec
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &spent) // it cannot fail for the caller's own thread
+	return unix.Gettid(), time.Duration(spent.Nano())
+}
+
+// StandBack is Machine.StandBack for a real process.
+//
+// Go has no priorities, and while every core computes it looks at the network only each 10 ms. runtime.Gosched does not help, since
+// the caller then goes before the network. A sleep leaves the core idle for a millisecond. But Go polls the network exactly when it
+// has nothing else to run. So the caller waits on the poller, for an event that it has raised itself.
+func StandBack() (vacant bool) {
+	b := bells.Get().(*bell)
+	defer bells.Put(b)
+	cores := runtime.GOMAXPROCS(0)
+	if cores > 1 && b.readyTasks() < cores {
+		return true // An idle core is watching the network.
+	}
+	b.ringAndWait()
+	return b.readyTasks() <= cores
+}
+
+// A bell is an event that Go's poller watches.
+type bell struct {
+	event  syscall.RawConn // nil if the process has run out of descriptors
+	counts [2]metrics.Sample
+}
+
+var bells = sync.Pool{New: func() any {
+	b := &bell{counts: [...]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}}
+	if fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err == nil {
+		b.event, _ = os.NewFile(uintptr(fd), "bell").SyscallConn()
+	}
+	return b
+}}
+
+var oneRing = binary.NativeEndian.AppendUint64(nil, 1)
+
+// ringAndWait never reads the event, since the poller reports each write.
+func (b *bell) ringAndWait() {
+	rung := false
+	wait := func(fd uintptr) (done bool) {
+		if rung {
+			return true
+		}
+		_, err := unix.Write(int(fd), oneRing)
+		rung = err == nil
+		return !rung
+	}
+	if b.event == nil || b.event.Read(wait) != nil || !rung {
+		time.Sleep(slice)
+	}
+}
+
+// readyTasks returns how many goroutines are running or could run, the caller among them.
+func (b *bell) readyTasks() int {
+	metrics.Read(b.counts[:])
+	return int(b.counts[0].Value.Uint64() + b.counts[1].Value.Uint64())
+}
