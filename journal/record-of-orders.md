@@ -38,6 +38,19 @@ A delete got "nothing was done", and was then carried out in 2 of 6 tries. The r
 
 If the withdrawal fails too, the answer says that the outcome is open. The Go client says the same of an attempt that it has left in another router.
 
+## Two gaps in the record
+
+**Before format 5** there is no record, and `4c6f07b7` took deletes from the manifests unasked. Removing that was a regression. The manifests are now read as further evidence, for the same choice. Taking them unasked again would bring back a drill's delete.
+
+**A move while the former bucket is away.** A survivor from before the move sees the same as if all had stopped then, so no rule for the recovery can tell.
+
+| Option | Outcome |
+|---|---|
+| Try the former bucket for a minute | As first built. A script lost a delete in every run |
+| Keep orders in doubt after every recovery | Not built. That would undo what the record is for |
+| Refuse the move | Not built. A move is the cure for a bucket that is gone |
+| **Later orders wait until the former bucket has the move, or every node has saved it** | Chosen. It takes both a dead bucket and a node that is down to see the wait, and `retire` ends it |
+
 ## Costs, and a goal that was missed
 
 An edit costs one more commit and two requests to the bucket, and edits begin one at a time. The record is never pruned.
@@ -46,10 +59,10 @@ The aim was less code. It is more: bequests still carry losses and forks, and a 
 ## What is left
 
 - If every disk goes back to the few milliseconds between an order's blank and its commit, the order passes for void. That state is the same as after a crash.
-- A move of the cold store is lost in silence if the former bucket was away for a minute then, answers again, and the survivors are older than the move.
-- A recovery from a view of format 4 no longer takes fields and deletes from manifests. If the nodes never return, the operator must repeat them.
 
 ## Wrong guesses
+
+The slot of an order was read from the leader's view just before the put. A leader that was paused after its blank then filled a later slot, and a pause alone put orders in doubt for good. A seeded trial found it.
 
 A longer hot retention was assumed to be needed only with the bucket up. A trial lengthened it during an outage, to call off a handover, and now holds up only the groups' uploads.
 

@@ -43,6 +43,7 @@ var Kinds = map[string]Health{
 	"control_waits":       Degraded,
 	"control_unnamed":     Degraded,
 	"orders_in_doubt":     Degraded,
+	"move_unrecorded":     Degraded,
 	"unverified":          Degraded,
 	"disputed":            Degraded,
 	"forked":              Degraded,

@@ -21,15 +21,18 @@ type Order struct {
 	VoidsLast bool `json:",omitempty"`
 
 	Edit *Edit `json:",omitempty"`
-	// Settings has those that change, as in their JSON. BucketNonce goes with a new cold URL.
+	// Settings has those that change, as in their JSON. BucketNonce and the former URL go with a new cold URL.
 	Settings    map[string]json.RawMessage `json:",omitempty"`
 	BucketNonce uint64                     `json:",omitempty"`
+	MovesFrom   string                     `json:",omitempty"`
 	// Tokens are revoked. Each has the time at which it was created, which tells it from a namesake.
 	Tokens map[string]int64 `json:",omitempty"`
 	Hosts  Revocations      `json:",omitempty"`
 	Tables Tables           `json:",omitzero"`
 	// Seal is an operator's choice among the entries before it.
 	Seal *OrderChoice `json:",omitempty"`
+	// ShownAt is set in an order that only manifests show. It is the first revision that may have it.
+	ShownAt uint64 `json:"-"`
 	// Unknown is set in the stand-in for entries that the bucket has lost or damaged.
 	Unknown bool `json:",omitempty"`
 }
@@ -108,7 +111,7 @@ func (v *View) OrdersTo(later *Bequest) (edits []Order, rest Order) {
 	}
 	rest = Order{Settings: v.Settings.changesTo(&later.Settings), Tokens: map[string]int64{}, Hosts: Revocations{}}
 	if rest.MovesTo() != "" {
-		rest.BucketNonce = later.BucketNonce
+		rest.BucketNonce, rest.MovesFrom = later.BucketNonce, v.Settings.ColdURL
 	}
 	for _, t := range v.Tokens {
 		if t.Revision <= later.Revision && !slices.ContainsFunc(later.Tokens, func(kept Token) bool { return kept.Hash == t.Hash }) {

@@ -3,6 +3,8 @@ package cluster
 import (
 	"math"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
 // Control's state may be lost, or go back. An order that is forgotten then undoes a promise, and one that turns up later erases what
@@ -23,11 +25,21 @@ type Record struct {
 	// Unread is set if control was recovered without some nodes, and has yet to see the record.
 	Unread bool `json:",omitempty"`
 	// Foreign is set if the record has entries that control lacks.
-	Foreign bool      `json:",omitempty"`
-	Tables  Tables    `json:",omitzero"`
-	Dropped []Dropped `json:",omitempty"`
+	Foreign bool `json:",omitempty"`
+	// Farewells are the moves of the cold store that a former bucket has yet to record.
+	Farewells []Farewell `json:",omitempty"`
+	Tables    Tables     `json:",omitzero"`
+	Dropped   []Dropped  `json:",omitempty"`
 	// DroppedEdits are the numbers of the imports and replaces that an operator has dropped.
 	DroppedEdits []uint64 `json:",omitempty"`
+}
+
+// A Farewell is the entry of a move, for the bucket that the cluster has left. A recovery from a node that lacks the move looks there.
+type Farewell struct {
+	Move Order
+	// Revision is that of a view which has the move. Saved is set once every node has such a view on its disk.
+	Revision uint64
+	Saved    bool `json:",omitempty"`
 }
 
 // Tables has the latest versions of the labels and of the exchanges. The two share one series.
@@ -47,23 +59,35 @@ type Dropped struct {
 	From, Until uint64
 	// Table is the first such version of the labels or exchanges, or 0.
 	Table uint64 `json:",omitempty"`
+	// An order from before the record has no slot. The manifests that may show it have a view's revision in [FromRevision, UntilRevision).
+	FromRevision  uint64 `json:",omitempty"`
+	UntilRevision uint64 `json:",omitempty"`
 }
 
-// RulesOut reports whether a manifest may show a dropped order. It names a last slot and a latest version of a table.
-func (r *Record) RulesOut(slot, table uint64) bool {
+// RulesOut reports whether a manifest may show a dropped order. It has a portrait, and a latest version of a table.
+func (r *Record) RulesOut(p *Portrait, table uint64) bool {
 	return slices.ContainsFunc(r.Dropped, func(d Dropped) bool {
 		hasTable := d.Table != 0 && table >= d.Table
-		return slot < d.Until && (slot >= d.From || hasTable)
+		hasUnrecorded := d.FromRevision <= p.Revision && p.Revision < d.UntilRevision
+		return hasUnrecorded || p.Slot < d.Until && (p.Slot >= d.From || hasTable)
 	})
 }
 
 // Unsettled reports whether the record may have orders that control has neither taken nor dropped.
 func (r *Record) Unsettled() bool { return r.Unread || r.Foreign }
 
-// RecordsOrders reports whether the cluster keeps the record.
-func (v *View) RecordsOrders() bool {
-	return v.Format >= FormatOrders && v.Formed() && v.Settings.ColdURL != "" && v.Bucket == BucketMarked
+// MayBeMissed reports whether a recovery could take a former bucket's record for the whole, and so miss all later orders.
+func (r *Record) MayBeMissed() bool {
+	return slices.ContainsFunc(r.Farewells, func(f Farewell) bool { return !f.Saved })
 }
+
+// HasMarkedBucket reports whether the cluster has a bucket that may show its orders, in the record or in manifests.
+func (v *View) HasMarkedBucket() bool {
+	return v.Formed() && v.Settings.ColdURL != "" && v.Bucket == BucketMarked
+}
+
+// RecordsOrders reports whether the cluster keeps the record.
+func (v *View) RecordsOrders() bool { return v.Format >= FormatOrders && v.HasMarkedBucket() }
 
 // OrdersInDoubt reports whether control may lack orders that were acknowledged.
 func (v *View) OrdersInDoubt() bool {
@@ -84,13 +108,21 @@ type RecordRequest struct {
 	Nonce, Site  uint64
 	After        uint64
 	Put          *Order `json:",omitempty"`
-	// Former is a bucket that the cluster has left by that entry, and that is to get it too.
-	Former string `json:",omitempty"`
+	// Group, if set, asks for that group's manifests instead, whose views are after the revision After.
+	Group timeline.GroupID `json:",omitempty"`
 }
 
 // RecordPage is the answer to a RecordRequest.
 type RecordPage struct {
 	Entries []Order `json:",omitempty"`
+	// Portraits has the newest of each of the group's leaders, with no timeline.
+	Portraits []SitePortrait `json:",omitempty"`
 	// More is set if later entries were left out, and Reached if the slot After is filled.
 	More, Reached bool `json:",omitempty"`
+}
+
+// SitePortrait is the portrait in a manifest that was written at a site.
+type SitePortrait struct {
+	Site uint64
+	Portrait
 }

@@ -50,6 +50,7 @@ type Agent struct {
 	*groupcall.Caller
 	view    atomic.Pointer[cluster.View]
 	changed sched.Watch
+	saved   atomic.Uint64 // the revision in the view file
 
 	// adoptMu is held while the view is replaced, and guards the fields below. Moments are Elapsed times.
 	adoptMu   sync.Mutex

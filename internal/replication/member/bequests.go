@@ -51,8 +51,9 @@ func readBequests(fsys disk.FS) (left []cluster.Bequest) {
 	return left
 }
 
-// ServeBequests lets a recovered control ask what this node knew before it joined.
+// ServeBequests lets a recovered control ask what this node knew before it joined, and any control what a recovery would find here.
 func (a *Agent) ServeBequests() {
+	rpc.HandleJSON(a.Endpoint, rpc.KindSavedView, func(string, struct{}) (uint64, error) { return a.saved.Load(), nil })
 	rpc.HandleJSON(a.Endpoint, rpc.KindBequests, func(_ string, asker cluster.Incarnation) ([]cluster.Bequest, error) {
 		view := a.View()
 		if view.Incarnation != asker {

@@ -146,15 +146,15 @@ func (a *Agent) saveLoop() {
 	var w viewWriter
 	tidied := readBequests(a.FS) == nil
 	// The first round writes the loaded view again, in this program's version.
-	for saved := uint64(0); ; {
-		view := a.Await(sched.Forever, func(v *cluster.View) bool { return v.Revision > saved })
+	for {
+		view := a.Await(sched.Forever, func(v *cluster.View) bool { return v.Revision > a.saved.Load() })
 		if err := w.save(a.FS, view); err != nil {
 			a.Log.Warn("cannot store the view", "error", err)
 			w.close()
 			sched.Sleep(a.Runtime, savePause)
 			continue
 		}
-		saved = view.Revision
+		a.saved.Store(view.Revision)
 		if !tidied && a.Following() {
 			_, tidied = a.FS.Remove(bequestsFile), true // The view file has whatever of it is still wanted.
 		}

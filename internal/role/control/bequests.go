@@ -95,13 +95,20 @@ func ordersIn(view *cluster.View, n cluster.Node, b *cluster.Bequest) []cluster.
 		return nil
 	}
 	orders, rest := view.OrdersTo(b)
-	for i := range orders {
-		orders[i].ID = xxhash.Sum64String(fmt.Sprint(orders[i].Edit.Number, orders[i].Edit.RequestID))
-	}
 	if mayHaveOrdered := b.Ordered == 0 || b.Ordered > n.Told().Revision; mayHaveOrdered && !rest.Blank() {
-		text, _ := json.Marshal(rest) // It was made from JSON.
-		rest.ID = xxhash.Sum64(text)
 		orders = append(orders, rest)
+	}
+	return named(orders)
+}
+
+// named gives an id to orders that are not from the record. It follows from their content, so that it stays the same until the choice.
+func named(orders []cluster.Order) []cluster.Order {
+	for i, o := range orders {
+		text, _ := json.Marshal(o) // It was made from JSON.
+		if o.Edit != nil {
+			text = fmt.Append(nil, o.Edit.Number, o.Edit.RequestID)
+		}
+		orders[i].ID = xxhash.Sum64(text)
 	}
 	return orders
 }

@@ -15,6 +15,29 @@ import (
 // An order that control lacks may be the cluster's own or a drill's, and nothing tells them apart. So an operator takes or drops each
 // by its name. A seal in the next slot then shuts out every control that has not seen that choice.
 
+// evidence is what the bucket shows of orders after a view.
+type evidence struct {
+	// entries are those of the record, and reached is set if the view's last slot is filled.
+	entries []cluster.Order
+	reached bool
+	// lacked are the orders that need a choice.
+	lacked []cluster.Order
+}
+
+// findLacked reads the record. A recovery reads the manifests too, if the record had not begun to cover all orders.
+func (s *Service) findLacked(view *cluster.View, recovers bool) (found evidence, err error) {
+	if found.entries, found.reached, err = s.readRecord(view, recovers); err != nil {
+		return found, err
+	}
+	if recovers && !view.Record.Covers {
+		if found.lacked, err = s.ordersInManifests(view, found.entries); err != nil {
+			return found, err
+		}
+	}
+	found.lacked = append(found.lacked, lackedOf(view, found.entries, recovers)...)
+	return found, nil
+}
+
 // lackedOf returns those of the record's entries that need a choice, with a stand-in for each gap. A recovery replaces whatever control
 // has sealed the record before, so it needs none for seals.
 func lackedOf(view *cluster.View, entries []cluster.Order, recovers bool) (lacked []cluster.Order) {
@@ -97,6 +120,7 @@ func (d *draft) carryOut(lacked []cluster.Order, choice cluster.OrderChoice) err
 		d.Revoked = d.Revoked.With(o.Hosts)
 		d.Record.Tables = d.Record.Tables.With(o.Tables)
 	}
+	slices.SortStableFunc(edits, func(a, b cluster.Edit) int { return cmp.Compare(a.Number, b.Number) })
 	changes, err := editlog.Take(d.view, edits, spent)
 	if err = cmp.Or(err, d.Settings.ValidateChange(&d.view.Settings)); err != nil {
 		return rpc.Errorf(rpc.Conflict, "nothing was done, since those orders cannot be taken together: %v; drop some, and give them again", err)
@@ -124,11 +148,18 @@ func (d *draft) passSeal(entries, lacked []cluster.Order, seal cluster.Order, si
 	r.Pending = slices.DeleteFunc(slices.Clone(r.Pending), func(p cluster.Order) bool {
 		return p.Blank() || slices.ContainsFunc(entries, func(o cluster.Order) bool { return o.ID == p.ID })
 	})
+	for _, o := range entries {
+		if o.MovesTo() == d.Settings.ColdURL {
+			d.addFarewell(o)
+		}
+	}
 	nothing := cluster.Dropped{From: seal.Slot, Until: seal.Slot}
 	dropped := nothing
 	for _, o := range lacked {
 		switch {
 		case slices.Contains(seal.Seal.Take, o.Name()):
+		case o.ShownAt != 0 && (o.Edit != nil || o.AddsFields()):
+			dropped.FromRevision, dropped.UntilRevision = min(cmp.Or(dropped.FromRevision, o.ShownAt), o.ShownAt), d.Revision
 		case o.Slot != 0 && (o.Edit != nil || o.AddsFields()):
 			dropped.From = min(dropped.From, o.Slot)
 		default:
@@ -189,18 +220,18 @@ func (l *leader) reviewOrders(ticket cluster.Ticket, req cluster.RecoverRequest)
 	bequeathed, heard := l.bequeathedOrders()
 	err := l.inRecordTurn(func() (err error) {
 		view := l.view()
-		var entries []cluster.Order
+		var found evidence
 		if view.Record.Foreign {
-			if entries, _, err = l.readRecord(view, view.Record.Unread); err != nil {
+			if found, err = l.findLacked(view, view.Record.Unread); err != nil {
 				return err
 			}
 		}
-		lacked := slices.Concat(bequeathed, lackedOf(view, entries, view.Record.Unread))
+		lacked := slices.Concat(withoutEditsOf(bequeathed, found.lacked), found.lacked)
 		if listed, err = listOrders(lacked, req.Choice()); err != nil || req.OnlyAsks() || len(lacked) == 0 {
 			return err
 		}
 		l.log.Warn("an operator has chosen among orders that control lacked", "take", req.Take, "drop", req.Drop)
-		return l.settle(view, entries, lacked, req.OrderChoice, func(d *draft) error {
+		return l.settle(view, found.entries, lacked, req.OrderChoice, func(d *draft) error {
 			if heard != nil {
 				heard(d)
 			}
@@ -212,26 +243,26 @@ func (l *leader) reviewOrders(ticket cluster.Ticket, req cluster.RecoverRequest)
 
 // A recordReview is what a recovery of control has found in the record.
 type recordReview struct {
-	read            bool
-	entries, lacked []cluster.Order
-	choice          cluster.OrderChoice
-	listed          []cluster.LackedOrder
+	read bool
+	evidence
+	choice cluster.OrderChoice
+	listed []cluster.LackedOrder
 }
 
 // reviewRecord reads the record for a recovery of control, through the stores that are not missing. If the request recovers, it
 // must name each order. The recovery does not need the bucket, since live points may be waiting for it.
 func (s *Service) reviewRecord(view *cluster.View, missing []string, req *cluster.RecoverRequest, recovers bool) (r recordReview, err error) {
-	if req == nil || !view.RecordsOrders() {
+	if req == nil || !view.HasMarkedBucket() {
 		return r, nil
 	}
-	if r.entries, _, err = s.readRecord(asAnswering(view, missing), true); err != nil {
+	if r.evidence, err = s.findLacked(asAnswering(view, missing), true); err != nil {
 		if len(req.Take)+len(req.Drop) > 0 {
 			return r, withOutcome("no order was taken or dropped, and nothing was recovered", err)
 		}
 		s.log.Warn("cannot read the record of orders", "error", err)
 		return r, nil
 	}
-	r.read, r.lacked = true, lackedOf(view, r.entries, true)
+	r.read = true
 	var choice *cluster.OrderChoice
 	if recovers {
 		r.choice, choice = req.OrderChoice, &req.OrderChoice
@@ -253,7 +284,7 @@ func asAnswering(view *cluster.View, missing []string) *cluster.View {
 // sealRecord adds a review's choice to the draft of a recovery, and seals the record. If that was not read, orders stay in doubt.
 func (s *Service) sealRecord(d *draft, r recordReview, missing, emptied []string) error {
 	if !r.read {
-		d.Record.Unread = d.Record.Unread || d.view.RecordsOrders() && len(missing)+len(emptied) > 0
+		d.Record.Unread = d.Record.Unread || d.view.HasMarkedBucket() && len(missing)+len(emptied) > 0
 		return nil
 	}
 	if err := d.carryOut(r.lacked, r.choice); err != nil {

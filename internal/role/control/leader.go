@@ -93,6 +93,7 @@ func (l *leader) run() {
 	l.rt.Go(l.yieldLoop)
 	l.rt.Go(l.bequestLoop)
 	l.rt.Go(l.recordLoop)
+	l.rt.Go(l.farewellLoop)
 	l.rt.Go(editor{l}.purgeLoop)
 	for l.leads() {
 		view := l.view()

@@ -102,7 +102,7 @@ func (l *leader) addPending(d *draft, o cluster.Order) {
 }
 
 func (l *leader) recordAndCommit(fill func(*draft) error) error {
-	if err := l.flush(); err != nil {
+	if err := l.flushForAll(); err != nil {
 		return withOutcome(unrecorded, err)
 	}
 	var order cluster.Order
@@ -154,19 +154,25 @@ func withOutcome(outcome string, err error) error {
 
 // awaitRecord returns once the record has every revocation that is in force. A repeat must wait too, though it changes nothing.
 func (l *leader) awaitRecord() error {
-	if !slices.ContainsFunc(l.view().Record.Pending, func(o cluster.Order) bool { return o.Revokes() }) {
+	record := l.view().Record
+	if !record.MayBeMissed() && !slices.ContainsFunc(record.Pending, func(o cluster.Order) bool { return o.Revokes() }) {
 		return nil
 	}
-	if err := l.inRecordTurn(l.flush); err != nil {
+	if err := l.inRecordTurn(l.flushForAll); err != nil {
 		return withOutcome("the revocation is in force, but a recovery of control could lose it until it is on record", err)
 	}
 	return nil
 }
 
+// placed returns an entry for the slot after the view's last.
+func placed(view *cluster.View, o cluster.Order) cluster.Order {
+	o.Slot, o.VoidsLast = view.Record.Last+1, view.Record.Void
+	return o
+}
+
 // fillSlot puts the first pending entry. It fails if another history has the slot.
 func (l *leader) fillSlot(view *cluster.View, o cluster.Order) error {
-	o.Slot, o.VoidsLast = view.Record.Last+1, view.Record.Void
-	err := l.putEntry(view, o)
+	err := l.putEntry(view, placed(view, o))
 	if errors.Is(err, errForeign) {
 		l.scribe.lookDue = 0
 	}
@@ -180,6 +186,7 @@ func (l *leader) passSlot(d *draft, id uint64, void bool) error {
 	if len(r.Pending) == 0 || r.Pending[0].ID != id {
 		return errBusy // A commit whose outcome was unknown has passed it.
 	}
+	d.addFarewell(placed(d.view, r.Pending[0]))
 	r.Last, r.Site = r.Last+1, l.agent.Site()
 	r.Pending, r.Void = r.Pending[1:], void
 	r.Covers = r.Covers || len(d.view.Unheard()) == 0
@@ -205,10 +212,18 @@ func (l *leader) flush() error {
 	return nil
 }
 
+// flushForAll is flush, but fails unless a recovery from any node would find the record.
+func (l *leader) flushForAll() error {
+	if err := l.flush(); err != nil || !l.view().Record.MayBeMissed() {
+		return err
+	}
+	return errMoveUnknown
+}
+
 // look compares the record with the view. Entries that need no choice are sealed at once.
 func (l *leader) look() error {
 	view := l.view()
-	entries, reached, err := l.readRecord(view, view.Record.Unread)
+	found, err := l.findLacked(view, view.Record.Unread)
 	if err != nil {
 		return err
 	}
@@ -216,10 +231,10 @@ func (l *leader) look() error {
 	own := func(o cluster.Order) bool {
 		return o.Slot == view.Record.Last+1 && len(view.Record.Pending) > 0 && o.ID == view.Record.Pending[0].ID
 	}
-	lacked := lackedOf(view, entries, view.Record.Unread)
+	entries, lacked := found.entries, found.lacked
 	onlyOwn := len(entries) == 0 || len(entries) == 1 && own(entries[0])
 	// If the bucket has gone back, an entry after the gap shows a later recovery that something is missing.
-	needsEntry := !reached || !view.Record.Covers && len(view.Unheard()) == 0
+	needsEntry := !found.reached || !view.Record.Covers && len(view.Unheard()) == 0
 	switch settled := onlyOwn && !view.Record.Unsettled(); {
 	case settled && needsEntry && len(view.Record.Pending) == 0:
 		return l.amend(func(d *draft) error { l.addPending(d, cluster.Order{}); return nil })
@@ -237,7 +252,7 @@ func (l *leader) look() error {
 // recordLoop puts the orders that have acted at once, and watches for the entries of other histories.
 func (l *leader) recordLoop() {
 	for ; l.leads(); sched.Sleep(l.rt, chorePause) {
-		if !l.view().RecordsOrders() || l.mayIssue() != nil {
+		if view := l.view(); !view.RecordsOrders() && !view.Record.Unsettled() || l.mayIssue() != nil {
 			continue
 		}
 		err := l.inRecordTurn(func() error {

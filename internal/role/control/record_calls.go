@@ -59,9 +59,6 @@ func (s *Service) putEntry(view *cluster.View, o cluster.Order) error {
 	req := s.recordRequest(view)
 	o.Incarnation = view.Incarnation
 	req.After, req.Put = o.Slot-1, &o
-	if o.MovesTo() != "" {
-		req.Former = view.FormerColdURL
-	}
 	page, err := s.askStores(view, req)
 	switch {
 	case err != nil:

@@ -84,7 +84,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		status.Nodes = append(status.Nodes, node)
 	}
 	maps.Copy(reports, awaited)
-	status.Problems = slices.Concat(l.historyProblems(), lossProblems(view), orderProblems(view), problemsOf(view, reports))
+	status.Problems = slices.Concat(l.historyProblems(), lossProblems(view), orderProblems(view), moveProblems(view), problemsOf(view, reports))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status.Rates, status.Problems = l.planner.Rates(), append(status.Problems, l.planner.Problems()...)

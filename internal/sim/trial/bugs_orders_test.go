@@ -8,6 +8,9 @@ var orderBugs = []bug{
 	{"control carries out a withdrawn attempt", directed(trialFolder, "TestARefusedOrderStaysUndone"), []edit{
 		{"data/cluster/orders.go", "return r.ID == ticket.Call", "return false"},
 	}},
+	{"an order follows a move that a survivor cannot find", directed(trialFolder, "TestOrdersWaitUntilEverySurvivorWouldFindAMovedRecord"), []edit{
+		{"data/cluster/record.go", "return !f.Saved", "return false"},
+	}},
 	{"a leader takes its predecessor's entry for a copy's", directed(trialFolder, "TestALeaderThatDiesWithinAnOrderNeedsNoOperator"), []edit{
 		{"role/control/record.go", "len(entries) == 1 && own(entries[0])", "len(entries) == 1 && own(entries[0]) && entries[0].Blank()"},
 	}},

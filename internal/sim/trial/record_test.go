@@ -325,3 +325,42 @@ func TestARefusedOrderStaysUndone(test *testing.T) {
 		t.check("the repeated order", t.ask(router, func() error { return keepLonger(agent.As("")) }))
 	})
 }
+
+func TestOrdersWaitUntilEverySurvivorWouldFindAMovedRecord(test *testing.T) {
+	const movedURL = "http://moved/wattshed"
+	for _, formerReturns := range []bool{true, false} {
+		play(test, controlOnStores(3, 2), func(t *trial) {
+			at, absent := t.Now(), []*host{t.hosts[0], t.with(cluster.Router)[1]}
+			t.writeKept(t.with(cluster.Router)[0], "load", at)
+			router, _ := t.recoverControlFromBefore(func(via *host) {
+				agent := via.node.Agent
+				t.buckets[movedURL] = t.NewBucket()
+				contentsOf(t.cold.Objects).putInto(t.buckets[movedURL].Objects)
+				t.cold.Failure = 1
+				moved := agent.View().Settings
+				moved.ColdURL = movedURL
+				t.insist(via, "the move", func() error { return agent.Configure(agent.View().Settings, moved) })
+				t.Sleep(2 * time.Minute)
+				if t.ask(via, func() error { _, err := agent.BeginEdit(deleteOf("kept", t.Now())); return err }) == nil {
+					test.Error("a delete that a recovery would forget is acknowledged")
+				}
+				if formerReturns {
+					t.cold.Failure = 0
+				} else {
+					for _, h := range absent {
+						h.keptDown = 0
+					}
+					t.Sleep(10 * time.Second)
+					for _, h := range absent {
+						t.takeDown(h, true)
+					}
+				}
+				t.eraseMeter(via, "kept")
+			})
+			t.giveUp(router)
+			if values, _ := t.readKept(router, at, loadField); values != 0 {
+				test.Errorf("the former bucket returns: %v; an erased value is read", formerReturns)
+			}
+		})
+	}
+}

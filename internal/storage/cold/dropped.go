@@ -20,7 +20,7 @@ func (t *Tier) record() cluster.Record {
 }
 
 func ruledOut(record *cluster.Record, c *catalog.Catalog, p *cluster.Portrait) bool {
-	return p != nil && record.RulesOut(p.Slot, catalog.LastLabelled(c).LabelVersion)
+	return p != nil && record.RulesOut(p, catalog.LastLabelled(c).LabelVersion)
 }
 
 // accountsForDropped reports whether the group has, or has declared lost, the acknowledged points that such manifests of its site show.

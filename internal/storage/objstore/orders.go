@@ -1,18 +1,21 @@
 package objstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // Each entry of the record of orders is one object: a checksum, a version and JSON. docs/formats/orders.md has the rules.
@@ -54,6 +57,9 @@ func decodeOrder(data []byte, slot uint64) (o cluster.Order) {
 func ServeRecord(rt sched.Runtime, b bucket.Bucket, req *cluster.RecordRequest) (cluster.RecordPage, error) {
 	if err := Recognize(b, req.Cluster, req.Nonce); err != nil {
 		return cluster.RecordPage{}, err
+	}
+	if req.Group != cluster.ControlGroup {
+		return readPortraits(New(rt, b), req)
 	}
 	if req.Put == nil {
 		return readOrders(rt, b, req, pageOrders)
@@ -101,4 +107,31 @@ func readOrders(rt sched.Runtime, b bucket.Bucket, req *cluster.RecordRequest, m
 		}
 		return nil
 	})
+}
+
+// readPortraits reads the last manifest of each of a group's latest leaders. One that is gone or damaged shows nothing.
+func readPortraits(t *Store, req *cluster.RecordRequest) (page cluster.RecordPage, _ error) {
+	const mostLeaders = 8
+	manifests, err := t.ListManifests(Folder(req.Cluster, req.Group))
+	var newest []Object
+	for _, o := range slices.Backward(manifests) {
+		if len(newest) < mostLeaders && !slices.ContainsFunc(newest, func(later Object) bool { return later.Writer == o.Writer }) {
+			newest = append(newest, o)
+		}
+	}
+	read := make([]*catalog.Manifest, len(newest))
+	err = cmp.Or(err, sched.Parallel(t.Runtime, len(newest), mostLeaders, func(i int) (err error) {
+		if read[i], err = t.ReadManifest(newest[i]); errors.Is(err, ErrDamaged) {
+			return nil
+		}
+		return err
+	}))
+	for _, m := range read {
+		if m != nil && m.Cluster != nil && m.Cluster.Revision > req.After {
+			p := m.Cluster
+			orders := cluster.Portrait{Revision: p.Revision, Settings: p.Settings, Revoked: p.Revoked, Edits: p.Edits}
+			page.Portraits = append(page.Portraits, cluster.SitePortrait{Site: m.Receipt.Site, Portrait: orders})
+		}
+	}
+	return page, err
 }

@@ -1,0 +1,99 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A recovery reads the record in the bucket that the survivors know. If they are older than a move of the cold store, and the former
+// bucket lacks that move, nothing shows them that the record goes on elsewhere. So after a move no order counts as recorded until the
+// former bucket has the move, or every node has it on its disk. Control goes on trying the bucket even then, since a disk may go back.
+
+// A former bucket may be gone for good, so the pause between attempts doubles up to longestFarewellPause.
+const longestFarewellPause = 10 * time.Minute
+
+var errMoveUnknown = rpc.Errorf(rpc.Unavailable, "the cold store has moved, and neither the former bucket nor every node knows of that yet; see `wattshed status`")
+
+// addFarewell drafts that an entry is due in the former bucket, if it is a move. That ends the attempts for moves that every node has.
+func (d *draft) addFarewell(o cluster.Order) {
+	if o.MovesFrom == "" {
+		return
+	}
+	ended := func(f cluster.Farewell) bool { return f.Saved || f.Move.ID == o.ID }
+	d.Record.Farewells = append(slices.DeleteFunc(slices.Clone(d.Record.Farewells), ended), cluster.Farewell{Move: o, Revision: d.Revision})
+}
+
+func (l *leader) farewellLoop() {
+	pause, due := chorePause, time.Duration(0)
+	for ; l.leads(); sched.Sleep(l.rt, chorePause/4) {
+		view := l.view()
+		if len(view.Record.Farewells) == 0 || view.Record.MayBeMissed() {
+			pause, due = chorePause, min(due, l.rt.Elapsed()+chorePause)
+		}
+		if len(view.Record.Farewells) == 0 || l.rt.Elapsed() < due {
+			continue
+		}
+		for _, f := range view.Record.Farewells {
+			_ = l.sayFarewell(view, f) // The next round repeats it, and status shows what orders wait for.
+		}
+		pause, due = min(2*pause, longestFarewellPause), l.rt.Elapsed()+pause
+	}
+}
+
+// sayFarewell takes one move a step further. It asks the nodes first, since a bucket that is away may be slow to fail.
+func (l *leader) sayFarewell(view *cluster.View, f cluster.Farewell) error {
+	former := *view
+	former.Settings.ColdURL, former.BucketNonce = f.Move.MovesFrom, 0
+	saved := !f.Saved && l.savedByAll(view, f.Revision)
+	if !saved {
+		if err := l.putEntry(&former, f.Move); err != nil {
+			return err
+		}
+	}
+	return l.amend(func(d *draft) error {
+		d.revise()
+		d.Record.Farewells = slices.Clone(d.Record.Farewells)
+		switch i := slices.IndexFunc(d.Record.Farewells, func(due cluster.Farewell) bool { return due.Move.ID == f.Move.ID }); {
+		case i < 0:
+		case saved:
+			d.Record.Farewells[i].Saved = true
+		default:
+			d.Record.Farewells = slices.Delete(d.Record.Farewells, i, i+1)
+		}
+		return nil
+	})
+}
+
+// savedByAll reports whether every node that is not retired has a revision of the view on its disk.
+func (l *leader) savedByAll(view *cluster.View, revision uint64) bool {
+	nodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Retiring && n.Down })
+	if slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Down }) {
+		return false
+	}
+	return sched.Parallel(l.rt, len(nodes), gatherWidth, func(i int) error {
+		saved, err := rpc.CallJSON[uint64](l.agent.Endpoint, nodes[i].Addr, rpc.KindSavedView, gatherTimeout, none{})
+		if err == nil && saved < revision {
+			return errMoveUnknown
+		}
+		return err
+	}) == nil
+}
+
+func moveProblems(view *cluster.View) []cluster.Problem {
+	var down []string
+	for _, n := range view.Nodes {
+		if n.Down && !n.Retiring {
+			down = append(down, n.Name)
+		}
+	}
+	if len(down) == 0 || !view.Record.MayBeMissed() {
+		return nil
+	}
+	return []cluster.Problem{cluster.Problemf("move_unrecorded", "The cold store has moved, the former bucket takes no note of that, and %s may not know of it. "+
+		"Edits, new fields and longer retentions get a 503, since a recovery could forget them. Bring that bucket back, or start or retire what is down.",
+		cluster.Named("node", down))}
+}
