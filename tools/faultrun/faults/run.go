@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Load.LinesOnly = config.From != ""
+	config.Load.Upgrading = config.From != ""
 	b.clients = load.New(config.Load)
 	formed, err := b.clusterConfig()
 	if err != nil {
@@ -107,8 +107,9 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	}
 	b.network.cluster, b.clients.Routers = b.cluster, b.cluster.RouterURLs()
 	b.clients.Note(func(r *record.Record) { r.Supervised = true })
-	if b.upgrade == nil {
-		b.declareKinds()
+	if config.Load.Edits && !config.Load.Upgrading {
+		kinds := map[string]string{editors.Fields[0]: editors.Kinds[0], editors.Fields[1]: editors.Kinds[1]}
+		b.must(b.manage(http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": kinds}, nil))
 	}
 	carriers, err := carry.Start(b.Cluster.Binary, b.Cluster.Dir, b.clients.Routers)
 	if err != nil {
@@ -123,10 +124,7 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		ctx, cancel := context.WithTimeout(ctx, config.Duration)
 		defer cancel()
 		b.breakUntilDone(ctx, kinds)
-		if b.upgrade != nil {
-			b.upgradeInTurn(ctx)
-			b.declareKinds() // An earlier release may not know them.
-		}
+		b.upgradeInTurn(ctx)
 	}()
 	if config.ColdCaches {
 		go b.keepDroppingCaches(loading)
@@ -147,16 +145,6 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	fleet.Wait()
 	b.noteExits()
 	return r, nil
-}
-
-// declareKinds gives the editors' fields their kinds.
-func (b *breaker) declareKinds() {
-	if b.Load.Edits {
-		kinds := map[string]string{editors.Fields[0]: editors.Kinds[0], editors.Fields[1]: editors.Kinds[1]}
-		b.must(b.await(time.Minute, func() error {
-			return b.manage(http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": kinds}, nil)
-		}))
-	}
 }
 
 func (b *breaker) clusterConfig() (config local.Config, err error) {

@@ -43,7 +43,10 @@ func (c *Clients) startEditing(start func(every time.Duration, step func(*rand.R
 		Slack: record.ClockSlack, Ruinous: c.Ruinous,
 	}, meters)
 	busy, follower := clients.NewEditor(meters[2:]...), clients.NewFollower()
-	calls := []editors.Call{editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing, editors.Energy}
+	calls := []editors.Call{editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing}
+	if !c.Upgrading {
+		calls = append(calls, editors.Energy)
+	}
 	if !c.Ruinous {
 		calls = append(calls, editors.ByLabel)
 		start(5*time.Second, clients.Relabel)

@@ -38,8 +38,8 @@ type Config struct {
 	Fleet int
 	// Flood is how many connections send as much as the cluster takes, beside this load. There are then no audits of replicas either.
 	Flood int
-	// LinesOnly is for routers that take no JSON.
-	LinesOnly bool
+	// Upgrading leaves out what the last release lacks: JSON, and the energy of a counter.
+	Upgrading bool
 	// Ruinous says that there will be disasters: majorities that are rolled back or damaged, restored control, clones and older buckets.
 	Ruinous bool
 	// Edits adds meters whose points are imported, corrected and erased. Lake, if set, is the URL of a bucket to export them to.

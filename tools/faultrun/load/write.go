@@ -170,7 +170,7 @@ func (c *Clients) writeSomehow(random *rand.Rand, lines []record.Line) record.Wr
 	draw := random.IntN(carriedEvery)
 	if draw >= len(c.Carriers) {
 		path, body := linesPath, spell(lines)
-		if !c.LinesOnly && random.IntN(4) == 0 {
+		if !c.Upgrading && random.IntN(4) == 0 {
 			path, body = jsonPath, spellJSON(random, lines)
 		}
 		write, _ := c.write(c.anyRouter(random), path, body, lines)
