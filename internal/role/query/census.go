@@ -92,7 +92,7 @@ func (p *pager) fillCensus() error {
 
 // gatherCensus prepares the answer for a census. A meter is silent if every group that has had it says so.
 func (a *Answer) gatherCensus(s *survey) {
-	cells := newGrid[headcount](s, &allTime, headcountBytes)
+	cells := newGrid[headcount](s.span, &allTime, headcountBytes)
 	var key []byte
 	var heard bool
 	a.gatherer = &gatherer{

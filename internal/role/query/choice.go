@@ -32,7 +32,7 @@ func (r *Reader) newSurvey(q *plan.Plan, p program, deadline sched.Deadline) (*s
 		return nil, nil
 	}
 	s, view := new(*cmp.Or(p.survey, &survey{})), r.agent.View()
-	s.atEnd = s.atEnd || p.op == opNewest
+	s.atEnd = s.atEnd || p.op == opNewest && s.report != reportOfWindows
 	s.at = min(cmp.Or(s.labelsBefore, q.To)-1, r.now())
 	s.throughout = q.Throughout
 	s.labelsRows = len(p.group.By) > 0 && !s.isReport()
@@ -156,6 +156,8 @@ func (a *Answer) fitSurvey(req *request) {
 			s.since, a.SilentSince = start, start
 		}
 		a.gatherCensus(&s)
+	case reportOfWindows:
+		a.gatherWindows(&s)
 	case reportOfEnergy:
 		a.fitEnergy(req)
 		a.gatherEnergy(&s)

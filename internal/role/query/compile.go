@@ -55,9 +55,10 @@ func checkShape(p *plan.Plan) error {
 	_, last := p.Reduce.(plan.Last)
 	_, ids := p.Reduce.(plan.IDs)
 	_, changes := p.Reduce.(plan.Changes)
+	_, windows := p.Reduce.(plan.Windows)
 	_, outside := p.Keep.(plan.Outside)
 	_, before := p.Keep.(plan.Before)
-	carriesLabels := p.Reduce == nil || last
+	carriesLabels := p.Reduce == nil || last || windows
 	fault := ""
 	switch {
 	case outside && !summary, before && !last:
@@ -67,7 +68,7 @@ func checkShape(p *plan.Plan) error {
 	case p.Limit > 0 && p.Order == nil && !last && !ids:
 		fault = "a limit needs an order, or one row for each meter"
 	case p.ByMeter && len(p.By) > 0 && !carriesLabels:
-		fault = "only points and last rows have both a meter and labels"
+		fault = "only points, last rows and windows have both a meter and labels"
 	case changes && len(p.Tests)+len(p.By) > 0:
 		fault = "the change feed chooses meters only by a list or a prefix"
 	default:
@@ -96,6 +97,8 @@ func (r *Reader) reduce(ctx context.Context, p plan.Plan) (*Answer, error) {
 		return r.energy(ctx, p, reduce)
 	case plan.Breaks:
 		return r.breaks(ctx, p, reduce)
+	case plan.Windows:
+		return r.windows(ctx, p, reduce)
 	case plan.Voltage:
 		return r.voltage(ctx, p, reduce)
 	}

@@ -155,7 +155,7 @@ func (a *Answer) gatherEnergy(s *survey) {
 	if a.Figures == nil { // The report only serves another.
 		a.Figures = new(Figures)
 	}
-	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}}}
+	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s.span, &a.steps, energyCellBytes), roll: &roll{survey: s}}}
 	b.all.Estimated, a.Figures.LacksOutskirts = s.unlisted, s.unlisted
 	b.grant = func() error { return a.gatherer.grant() }
 	b.integrator = energy.NewIntegrator(s.terms, &b.ledger)

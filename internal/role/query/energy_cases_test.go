@@ -398,7 +398,7 @@ func checkAgainstOracle(t *testing.T, c *querytest.Cluster, q querytest.EnergyQu
 		err = want.Check(a)
 	}
 	if err == nil && want.Kind.Quantity.IsTotal() {
-		if a, err = reader.Run(t.Context(), q.Plan.Reduced(plan.Breaks{})); err == nil {
+		if a, err = reader.Run(t.Context(), q.Reduced(plan.Breaks{})); err == nil {
 			defer a.Close()
 			err = want.CheckBreaks(a)
 		}

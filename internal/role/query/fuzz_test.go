@@ -125,6 +125,46 @@ func FuzzEnergyMessages(f *testing.F) {
 	})
 }
 
+// FuzzWindowsMessages is FuzzMessages for reports of windows, and for rows with their labels. The meters lie in two groups.
+func FuzzWindowsMessages(f *testing.F) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	points := querytest.Points(rng, ids[:3], begin, end, time.Minute)
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 2, ids, (begin+end)/2), points)
+	c.ImportLabels([]string{"feeder"}, []querytest.LabelRow{{Meter: ids[0], From: begin + 3*bucket, Values: []string{"F1"}}})
+	all := everything.Where(plan.Matches("feeder", "F.*|"))
+	all.Timeout = 20 * time.Millisecond
+	plans := []plan.Plan{all.Grouped(plan.Group{ByMeter: true, By: []string{"feeder"}}, nil)}
+	for kind := range plan.AggregateKinds {
+		w := plan.Windows{First: end - 2*bucket, Count: 1 + int(kind)%3, Step: time.Duration(bucket), Reach: time.Hour, Function: plan.Function(kind)}
+		w.Then, w.Across = []plan.Operation{{Operator: plan.Times}}[:kind%2], plan.Aggregate{Kind: kind, Rank: 0.5}
+		plans = append(plans, all.Grouped(plan.Group{ByMeter: kind == plan.Size, By: []string{"feeder"}}, w))
+	}
+	ask := func(ctx context.Context, call func([]byte) ([]byte, error)) {
+		for _, p := range plans {
+			if a, err := query.NewReader(sched.Real{}, pagesTapped{tapped{c, call}}).Run(ctx, p); err == nil {
+				for rows, _ := a.Next(); rows != nil; rows, _ = a.Next() {
+					continue
+				}
+				a.Close()
+			}
+		}
+	}
+	seeds := make(chan []byte, 1000)
+	ask(f.Context(), func(request []byte) ([]byte, error) {
+		page, err := c.CallGroup(1, rpc.KindQuery, 0, request)
+		seeds <- request
+		seeds <- page
+		return page, err
+	})
+	for len(seeds) > 0 {
+		f.Add(<-seeds)
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		_, _ = c.CallGroup(1, rpc.KindQuery, 0, message) // It may refuse it.
+		ask(t.Context(), func([]byte) ([]byte, error) { return message, nil })
+	})
+}
+
 // pagesTapped is a tapped cluster that answers for its labels itself.
 type pagesTapped struct{ tapped }
 

@@ -34,6 +34,8 @@ type grid[C any, P cell[C]] struct {
 	cellBytes int
 	// memory is about how many bytes they take.
 	memory int
+	// grown is the part of that which the cells point to.
+	grown int
 
 	// The tile that was last used has this name and number.
 	name   []byte
@@ -46,12 +48,12 @@ type grid[C any, P cell[C]] struct {
 	out Rows
 }
 
-// newGrid returns an empty grid for the steps of a survey's span. cellBytes is about the size of a cell.
-func newGrid[C any, P cell[C]](s *survey, steps *steps, cellBytes int) *grid[C, P] {
+// newGrid returns an empty grid for the steps of a span. cellBytes is about the size of a cell.
+func newGrid[C any, P cell[C]](span point.Span, steps *steps, cellBytes int) *grid[C, P] {
 	g := &grid[C, P]{steps: steps, width: 1, tiles: map[string][]C{}, cellBytes: cellBytes}
-	if s.span.From < s.span.To {
-		g.first = steps.number(s.span.From)
-		g.width = min(tileSteps-1, steps.number(s.span.To-1)-g.first) + 1
+	if span.From < span.To {
+		g.first = steps.number(span.From)
+		g.width = min(tileSteps-1, steps.number(span.To-1)-g.first) + 1
 	}
 	return g
 }
@@ -101,13 +103,16 @@ func (g *grid[C, P]) named(name []byte) []C {
 	return tile
 }
 
+// grow notes that the cells point to more memory.
+func (g *grid[C, P]) grow(bytes int) { g.memory, g.grown = g.memory+bytes, g.grown+bytes }
+
 func (g *grid[C, P]) cells() int { return len(g.names) * int(g.width) }
 
 func (g *grid[C, P]) clear() {
 	for _, name := range g.names {
 		delete(g.tiles, name)
 	}
-	g.names, g.tile, g.memory = g.names[:0], nil, 0
+	g.names, g.tile, g.memory, g.grown = g.names[:0], nil, 0, 0
 }
 
 // appendTile appends a tile's name, a bitmap of its non-empty cells, and those cells.

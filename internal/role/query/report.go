@@ -71,7 +71,7 @@ type gatherer struct {
 // gatherSums prepares the answer for an aggregate.
 func (a *Answer) gatherSums(s *survey) {
 	fields := len(a.Fields)
-	cells := newGrid[tally](s, &a.steps, stepBytes(fields))
+	cells := newGrid[tally](s.span, &a.steps, stepBytes(fields))
 	a.gatherer = &gatherer{
 		answer: a, addCells: cells.addTiles, memory: func() int { return cells.memory },
 		addNote: func(byte, *parser) error { return errMalformed },

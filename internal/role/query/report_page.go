@@ -27,6 +27,8 @@ const (
 	noteOfCells = iota
 	noteOfRemainder
 	noteOfSilence
+	noteOfSamples
+	noteOfPoints
 )
 
 var errManyRows = rpc.Errorf(rpc.Invalid, "the answer has more rows than fit in a query's memory; choose a longer step, a shorter range or fewer meters")
@@ -41,6 +43,8 @@ func (p *pager) fillReport() error {
 		return p.fillEnergy()
 	case reportOfSilence:
 		return p.fillCensus()
+	case reportOfWindows:
+		return p.fillWindows()
 	}
 	return p.fillSums()
 }
@@ -54,7 +58,7 @@ type pageGrid[C any, P cell[C]] struct {
 }
 
 func newPageGrid[C any, P cell[C]](p *pager, steps *steps, cellBytes int) *pageGrid[C, P] {
-	return &pageGrid[C, P]{grid: newGrid[C, P](p.req.survey, steps, cellBytes), pager: p}
+	return &pageGrid[C, P]{grid: newGrid[C, P](p.req.survey.span, steps, cellBytes), pager: p}
 }
 
 // account follows any growth of the grid.
@@ -64,7 +68,7 @@ func (g *pageGrid[C, P]) account() {
 		if !p.starved {
 			g.granted = g.held
 		}
-		if p.unwritten = g.cells() * sentCellBytes * p.req.fields(); p.req.large {
+		if p.unwritten = g.cells()*sentCellBytes*p.req.fields() + g.grown/2; p.req.large {
 			p.req.work = max(p.req.work, g.cells()*cellWork)
 		}
 	}

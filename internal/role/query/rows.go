@@ -17,6 +17,8 @@ type Rows struct {
 	Posted, Edits []int64
 	// Labels has the values of the answer's By labels, if its rows have meters too. See LabelValues.
 	Labels []byte
+	// An answer of plan.Windows has only Samples, at the ends of their windows. The key of a group is then in Labels.
+	Samples []float64
 
 	// ends has where each row ends, if those are breaks.
 	ends []int64

@@ -45,8 +45,9 @@ type survey struct {
 	span, read point.Span
 	// A report of energy has terms, and a census a time since which a silent meter has had no point.
 	// For energy, since is a time from which there are no readings yet.
-	terms energy.Terms
-	since int64
+	terms     energy.Terms
+	since     int64
+	windowing *windowing
 	// older is set if a report of energy is in the form of cluster format 4.
 	older bool
 	// margins are how far before and after its span a report of energy reads every meter. They are not sent.
@@ -89,6 +90,7 @@ const (
 	reportOfSums
 	reportOfEnergy
 	reportOfSilence
+	reportOfWindows
 	reports
 )
 
@@ -99,14 +101,16 @@ func (s *survey) servesEnergy() bool { return s != nil && (s.outskirts != nil ||
 
 // keepsMetersWhole reports whether a page must not end within a meter.
 func (s *survey) keepsMetersWhole() bool {
-	return s != nil && (s.unheard || s.report == reportOfEnergy)
+	return s != nil && (s.unheard || s.report == reportOfEnergy || s.report == reportOfWindows)
 }
 
 // narrows reports whether only meters that have labels are chosen.
 func (s *survey) narrows() bool { return s != nil && !s.choosesLabels(&unlabelled) }
 
 // isExtended reports whether the survey has anything that only stores of cluster.FormatPlans know.
-func (s *survey) isExtended() bool { return len(s.tests) > 0 || s.throughout || s.labelsRows }
+func (s *survey) isExtended() bool {
+	return len(s.tests) > 0 || s.throughout || s.labelsRows || s.windowing != nil
+}
 
 // forGroup returns the survey to send to one group. all are the partitions that the answer touches, and own the group's
 // among them. exact has the true extents of folded partitions, if control has given them.
@@ -120,7 +124,7 @@ func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span)
 		part.recent = keysOf(slices.DeleteFunc(inKeyOrder(own), func(p *timeline.Partition) bool { return p.Until <= s.pivot() }))
 	}
 	for _, p := range all {
-		if s.report != reportOfEnergy && s.report != reportOfSilence || p.Group == own[0].Group {
+		if !s.isReport() || s.report == reportOfSums || p.Group == own[0].Group {
 			continue
 		}
 		if ahead := rangesFrom(part.owned, p.Keys.Start); len(ahead) > 0 && ahead[0].Overlaps(p.Keys) {
@@ -191,6 +195,9 @@ func (s *survey) append(dst []byte) []byte {
 	if s.isExtended() {
 		dst = appendTests(appendInts(dst, flag(s.throughout, 1), flag(s.labelsRows, 1)), s.tests)
 	}
+	if s.windowing != nil {
+		dst = s.windowing.append(dst)
+	}
 	return dst
 }
 
@@ -237,6 +244,9 @@ func (p *parser) survey() *survey {
 		s.throughout, s.labelsRows = p.Int() != 0, p.Int() != 0
 		s.tests = p.tests()
 	}
+	if s.report == reportOfWindows {
+		s.windowing = p.windowing()
+	}
 	return s
 }
 
@@ -254,6 +264,9 @@ func (r *request) stepsAndSurveyFit() bool {
 		return false
 	case s.report == noReport:
 		return covered
+	case s.report == reportOfWindows:
+		scans := r.op == opNewest || r.op == opSumByMeter
+		return scans && covered && r.fields() == 1 && !s.unheard && !s.atEnd && s.windowing.isSound() && s.windowing.groupLabels <= len(s.by)
 	case s.report == reportOfSilence:
 		return s.unheard
 	case r.op != opSumByMeter || !r.steps.covers(s.span.From, s.span.To-1) || s.span.From >= s.span.To:

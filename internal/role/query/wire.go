@@ -124,7 +124,7 @@ const (
 	flagHot = 1 << iota // it read the hot tier
 	flagCold
 	flagShifted      // the group's tiers or fields no longer allow an exact answer, and the page has no rows
-	flagInOrder      // it is a sum over meters that could not be made in any order
+	flagInOrder      // it is a sum over meters that could not be made in any order, or a report that needs more than newest rows
 	flagLarge        // it is a sum that a small page cannot make, and has no rows
 	flagParts        // the request is for the parts of cold buckets
 	flagWhole        // the request was for parts, and the page has a bucket that was stored whole
@@ -252,7 +252,7 @@ func decodeRequest(body []byte) (*request, error) {
 	if r.survey = p.survey(); p.Bad || len(p.Rest) > 0 || !r.valid() {
 		return nil, errMalformed
 	}
-	r.sel.Newest, r.sel.Parts, r.sel.Backdated = r.op == opNewest, flags&flagParts != 0, flags&flagBackdated != 0
+	r.sel.Newest, r.sel.Parts, r.sel.Backdated = r.op == opNewest && !r.inOrder, flags&flagParts != 0, flags&flagBackdated != 0
 	if !r.survey.isReport() {
 		r.pageBytes = min(r.pageBytes, maxPageBytes)
 	}

@@ -289,6 +289,18 @@ paths:
   /api/v1/metadata: *plainPrometheus
   /api/v1/rules: *plainPrometheus
   /api/v1/query_exemplars: *plainPrometheus
+  /federate:
+    parameters:
+      - {name: "match[]", in: query, required: true, description: A selector or NAME = EXPRESSION, schema: {type: array, items: {type: string}}, example: all_load = sum(load)}
+      - {name: lookback_delta, in: query, description: How long a sample stays current, schema: {type: string}}
+    get: &federate
+      tags: [router]
+      summary: The present results of PromQL expressions, for Prometheus to scrape
+      x-scope: read
+      responses:
+        "200": {description: The series, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Object"}
+    post: *federate
 
   /v1/schemes:
     get:

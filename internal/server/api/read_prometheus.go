@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -48,7 +49,7 @@ func prometheusRoutes(reader *query.Reader, forms formGate) []Route {
 	return slices.Concat(
 		p.route("query", p.instant), p.route("query_range", p.overRange),
 		p.route("series", p.series), p.route("labels", p.labelNames), p.route("label/{name}/values", p.labelValues),
-		p.route("metadata", p.metadata),
+		p.route("metadata", p.metadata), p.routeAt("/federate", p.federate),
 		// Grafana probes these two. The cluster has no rules and no exemplars.
 		p.route("rules", constantData(map[string][]string{"groups": {}})), p.route("query_exemplars", constantData([]string{})),
 	)
@@ -58,7 +59,11 @@ func prometheusRoutes(reader *query.Reader, forms formGate) []Route {
 type promHandler func(w http.ResponseWriter, r *http.Request, f *readForm) error
 
 func (p *promAPI) route(path string, handle promHandler) []Route {
-	return p.forms.routes("/api/v1/"+path, writePromError, func(w http.ResponseWriter, r *http.Request) {
+	return p.routeAt("/api/v1/"+path, handle)
+}
+
+func (p *promAPI) routeAt(path string, handle promHandler) []Route {
+	return p.forms.routes(path, writePromError, func(w http.ResponseWriter, r *http.Request) {
 		form := formOf(r)
 		var cancel context.CancelFunc
 		form.ctx, cancel = context.WithTimeout(form.ctx, form.promDuration("timeout", promql.Timeout))
@@ -142,15 +147,19 @@ func (p *promAPI) overRange(w http.ResponseWriter, _ *http.Request, f *readForm)
 
 func (p *promAPI) evaluate(w http.ResponseWriter, f *readForm, r promql.Request) error {
 	limit := f.promLimit(math.MaxInt)
-	// As in Prometheus, 0 stands for the default.
-	if text := f.text("lookback_delta"); text != "" && text != "0" && text != "0s" {
-		r.Lookback = f.promDuration("lookback_delta", 0)
-	}
-	r.Expr = f.text("query")
+	r.Expr, r.Lookback = f.text("query"), f.promLookback()
 	if f.err != nil {
 		return f.err
 	}
 	return p.engine.Evaluate(f.ctx, r, func(result parser.Value, notes promql.Notes) { sendPromResult(f.ctx, w, result, notes, limit) })
+}
+
+// promLookback reads lookback_delta. As in Prometheus, 0 stands for the default.
+func (f *readForm) promLookback() time.Duration {
+	if text := f.text("lookback_delta"); text == "" || text == "0" || text == "0s" {
+		return 0
+	}
+	return f.promDuration("lookback_delta", 0)
 }
 
 // promLimit reads limit, for which 0 means none.
@@ -195,10 +204,6 @@ func sendListing[T any](p *promAPI, w http.ResponseWriter, f *readForm, ofMeters
 	return nil
 }
 
-func constantList(items ...string) func(context.Context, promql.Listing) ([]string, error) {
-	return func(context.Context, promql.Listing) ([]string, error) { return append([]string{}, items...), nil }
-}
-
 func (p *promAPI) series(w http.ResponseWriter, _ *http.Request, f *readForm) error {
 	if !f.values.Has("match[]") {
 		f.fail("match[] is missing")
@@ -207,20 +212,21 @@ func (p *promAPI) series(w http.ResponseWriter, _ *http.Request, f *readForm) er
 }
 
 func (p *promAPI) labelNames(w http.ResponseWriter, _ *http.Request, f *readForm) error {
-	return sendListing(p, w, f, false, constantList(model.MetricNameLabel, promql.MeterLabel))
+	return sendListing(p, w, f, false, p.engine.Labels)
 }
 
 func (p *promAPI) labelValues(w http.ResponseWriter, r *http.Request, f *readForm) error {
-	switch r.PathValue("name") {
-	case promql.MeterLabel:
+	name := r.PathValue("name")
+	if strings.HasPrefix(name, "U__") { // Clients escape a name that has other signs than letters, digits and underscores.
+		name = model.UnescapeName(name, model.ValueEncodingEscaping)
+	}
+	switch {
+	case p.engine.IsMeter(name):
 		return sendListing(p, w, f, true, p.engine.Meters)
-	case model.MetricNameLabel:
+	case name == model.MetricNameLabel:
 		return sendListing(p, w, f, false, p.engine.Fields)
 	}
-	if _, err := p.engine.CheckNames(r.PathValue("name")); err != nil {
-		return err
-	}
-	return sendListing(p, w, f, false, constantList())
+	return sendListing(p, w, f, false, func(ctx context.Context, l promql.Listing) ([]string, error) { return p.engine.Values(ctx, l, name) })
 }
 
 func (p *promAPI) metadata(w http.ResponseWriter, r *http.Request, f *readForm) error {

@@ -237,7 +237,7 @@ func TestPrometheusAnswersHaveItsShape(t *testing.T) {
 			`{"metric":{"meter":"c"},"values":[[630,"+Inf"],[660,"+Inf"]]}]}`,
 		"labels":                                    `["__name__","meter"]`,
 		"label/__name__/values":                     `["load","temperature","voltage"]`,
-		"label/job/values":                          `[]`,
+		"label/job/values":                          `[],"warnings":["no series has the label \"job\", so it counts as empty; the labels are meter"]`,
 		"label/meter/values?start=0&limit=2":        `["007","a"]` + cut,
 		`label/meter/values?match[]={meter=~"c|a"}`: `["c"]` + back,
 		`series?match[]=load{meter=~"0.*"}&match[]=load{meter="007"}`: `[{"__name__":"load","meter":"007"}]` + back,

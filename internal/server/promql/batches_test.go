@@ -35,6 +35,7 @@ func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
 	reader := query.NewReader(sched.Real{}, cluster)
 	reader.Schedule(admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 2 * maxBatches}))
 	engine := NewEngine(reader)
+	engine.pushesDown = false
 	for expr, wanted := range map[string]int{
 		`sum(avg_over_time(load[5m]))`: 1, `avg(load * voltage) / 1000`: 1, `count(voltage < 230) / count(voltage)`: 1, `-(load > 2) ^ 2`: 1,
 		`max(sqrt(load - 3)) - min(ln(load - 3))`: 2, `topk(3, max_over_time(load[3m]))`: 1, `bottomk(1, sqrt(load))`: 1, `sort_desc(topk(20, load))`: 1,

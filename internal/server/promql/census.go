@@ -19,12 +19,18 @@ const censusMeters = 1024
 // census is some meters in order, with the fields that each is known to have.
 type census struct {
 	meters []string
-	has    map[string]point.FieldSet
+	// keys has the values of each meter's named labels.
+	keys []string
+	has  map[string]point.FieldSet
 }
 
 // scanMeters calls more with each chosen meter and those of the chosen fields that it has, if any, until that returns false.
-func (e *Engine) scanMeters(ctx context.Context, q plan.Plan, c choice, notes *Notes, more func(meter string, fields []int) bool) error {
-	answer, err := e.reader.Run(ctx, q.Reduced(plan.Last{}))
+func (e *Engine) scanMeters(ctx context.Context, q plan.Plan, c choice, notes *Notes, more func(meter, key string, fields []int) bool) error {
+	last := q.Where(c.tests...).Reduced(plan.Last{})
+	if len(c.tests) > 0 {
+		last.Wanted = 0 // Nothing says how far the stores must look.
+	}
+	answer, err := e.reader.Run(ctx, last)
 	if err != nil {
 		return err
 	}
@@ -36,7 +42,7 @@ func (e *Engine) scanMeters(ctx context.Context, q plan.Plan, c choice, notes *N
 			var row *query.Rows
 			row, err = answer.Next()
 			if ended = row == nil; !ended && matchesAll(c.filters, string(row.Meter)) {
-				found.meters = append(found.meters, string(row.Meter))
+				found.meters, found.keys = append(found.meters, string(row.Meter)), append(found.keys, string(row.Labels))
 				found.note(row)
 			}
 		}
@@ -45,8 +51,8 @@ func (e *Engine) scanMeters(ctx context.Context, q plan.Plan, c choice, notes *N
 			return failure
 		}
 		err = cmp.Or(err, failure)
-		for _, meter := range found.meters {
-			if fields := found.among(meter, c.fields); len(fields) > 0 && !more(meter, fields) {
+		for i, meter := range found.meters {
+			if fields := found.among(meter, c.fields); len(fields) > 0 && !more(meter, found.keys[i], fields) {
 				return cmp.Or(err, answer.Losses())
 			}
 		}

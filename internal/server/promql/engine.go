@@ -1,5 +1,5 @@
 // Package promql runs Prometheus's query engine over the cluster. Each field is a metric, and each meter a
-// series of it with the label meter.
+// series of it with the label meter, and those of the cluster's labels that a query names.
 package promql
 
 import (
@@ -8,7 +8,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	prom "github.com/prometheus/prometheus/promql"
@@ -43,6 +42,8 @@ type Engine struct {
 	// batchSamples starts as the constant, and tests lower it.
 	batchSamples                int64
 	turns, bulkTurns, coldTurns query.Turns
+	// pushesDown lets the stores evaluate what they can. Tests turn it off, to compare the two ways.
+	pushesDown bool
 	// ofPoints takes each mean from the points themselves, for values whose sum could overflow.
 	ofPoints *Engine
 }
@@ -58,7 +59,7 @@ func NewEngine(reader *query.Reader) *Engine {
 
 func newEngine(reader *query.Reader, turns query.Turns, rewrites map[string]string) *Engine {
 	syntax := summaryParser{parser.NewParser(parser.Options{}), rewrites}
-	return &Engine{reader: reader, parser: syntax, plain: syntax.Parser, batchSamples: batchSamples, turns: turns, engine: prom.NewEngine(prom.EngineOpts{
+	return &Engine{reader: reader, parser: syntax, plain: syntax.Parser, batchSamples: batchSamples, pushesDown: true, turns: turns, engine: prom.NewEngine(prom.EngineOpts{
 		Logger: slog.Default(), MaxSamples: maxSamples, Timeout: Timeout, Parser: syntax,
 		EnableAtModifier: true, EnableNegativeOffset: true,
 		NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
@@ -73,6 +74,7 @@ type Request struct {
 	Lookback   time.Duration // 0 for the default
 
 	bulk, cold bool // it has a turn for reading so
+	naming     naming
 }
 
 var errCold = errors.New("the query reads cold time")
@@ -84,7 +86,7 @@ type ExecutionError struct{ error }
 func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	warnings, err := e.checkExpr(ctx, r.Expr)
+	warnings, err := e.checkExpr(ctx, &r)
 	if err != nil {
 		return err
 	}
@@ -104,17 +106,21 @@ func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value,
 	}
 }
 
-// checkExpr parses in a turn, since that may take much memory, and holds none while it asks for the labels.
-func (e *Engine) checkExpr(ctx context.Context, text string) (warnings []string, _ error) {
+// checkExpr parses in a turn, since that may take much memory, and holds none while it asks for the labels. It sets the request's naming.
+func (e *Engine) checkExpr(ctx context.Context, r *Request) (warnings []string, err error) {
 	if err := e.turns.Take(ctx); err != nil {
 		return nil, err
 	}
-	expr, err := e.parser.ParseExpr(text)
+	var expr parser.Expr
+	if err = checkText(r.Expr); err == nil {
+		expr, err = e.plain.ParseExpr(r.Expr)
+	}
 	e.turns.Give(ctx)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
-	return e.CheckNames(namesIn(expr)...)
+	r.naming, warnings, err = e.name(namesIn(expr))
+	return warnings, err
 }
 
 // takeTurns waits for a query's turns, and returns what ends them. No query waits for a cold turn with another in hand.
@@ -155,6 +161,9 @@ func (e *Engine) evaluateInTurn(ctx context.Context, r Request, use func(parser.
 }
 
 func (e *Engine) evaluateAnySize(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
+	if err := e.evaluateOnStores(ctx, r, use); !errors.Is(err, errNotPushed) {
+		return err
+	}
 	var source *querier
 	err := e.evaluate(ctx, r, func(q *querier) { source = q }, use)
 	if source.budget.samples > 0 && isTooLarge(err) {
@@ -176,7 +185,7 @@ func (e *Engine) evaluateInParts(ctx context.Context, r Request, refusal error, 
 	whole := r.Expr
 	for _, trustPools := range []bool{true, false} {
 		expr, err := e.plain.ParseExpr(whole)
-		if err != nil || strings.Contains(expr.String(), partLabel) || !isTooLarge(refusal) {
+		if err != nil || namesAPart(expr) || !isTooLarge(refusal) {
 			break
 		}
 		var parts []part
@@ -193,7 +202,7 @@ func (e *Engine) evaluate(ctx context.Context, r Request, prepare func(*querier)
 	source := &querier{
 		engine: e, request: r, sumsMeans: e.ofPoints != nil,
 		Querier: storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
-		lookback: cmp.Or(r.Lookback, max(lookback, e.reader.View().Settings.ColdBucket)),
+		lookback: e.lookbackOf(r),
 	}
 	prepare(source)
 	q, err := e.prepare(ctx, r, source, source.lookback)
@@ -222,6 +231,10 @@ func (e *Engine) evaluate(ctx context.Context, r Request, prepare func(*querier)
 		return ctx.Err()
 	}
 	return ExecutionError{result.Err}
+}
+
+func (e *Engine) lookbackOf(r Request) time.Duration {
+	return cmp.Or(r.Lookback, max(lookback, e.reader.View().Settings.ColdBucket))
 }
 
 // hasTinyStep reports whether the engine, which counts in milliseconds, would divide by zero.

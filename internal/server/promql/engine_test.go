@@ -329,7 +329,7 @@ func TestMatchersBecomeLookUps(t *testing.T) {
 		`.*7`:                               prefixes(""),
 	} {
 		matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, MeterLabel, "x"), labels.MustNewMatcher(labels.MatchRegexp, MeterLabel, pattern)}
-		if got := choose([]string{"load"}, matchers).places; !reflect.DeepEqual(got, want) {
+		if got := choose([]string{"load"}, naming{}, matchers).places; !reflect.DeepEqual(got, want) {
 			t.Errorf("%.40s reads %.200s", pattern, fmt.Sprint(got))
 		}
 	}

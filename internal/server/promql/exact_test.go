@@ -48,7 +48,7 @@ func TestOnlySeriesWithAPointAreListed(t *testing.T) {
 		cluster.SetTiers(tiers)
 		engine := NewEngine(query.NewReader(sched.Real{}, cluster))
 		series, err := engine.Series(t.Context(), Listing{Selectors: []string{`{meter!="é"}`, `temperature`}, To: 2 * hour, Limit: 10})
-		if want := []Series{{"load", "007"}, {"voltage", "007"}, {"voltage", "a.b"}, {"temperature", "é"}}; err != nil || !slices.Equal(series, want) {
+		if want := `[{__name__="load", meter="007"} {__name__="voltage", meter="007"} {__name__="voltage", meter="a.b"} {__name__="temperature", meter="é"}]`; err != nil || fmt.Sprint(series) != want {
 			t.Errorf("the series are %v (%v)", series, err)
 		}
 		if ids, err := engine.Meters(t.Context(), Listing{Selectors: []string{`load`}, To: 2 * hour, Limit: 1}); err != nil || !slices.Equal(ids, []string{"007", "é"}) {
@@ -64,7 +64,7 @@ func TestAPatternIsNotExpandedIntoIdsThatAreTooLong(t *testing.T) {
 			t.Fatalf("a stem has %d bytes", len(s.text))
 		}
 	}
-	if places := choose([]string{"load"}, []*labels.Matcher{matcher}).places; len(places) != 1 || !slices.Equal(places[0].Meters, []string{"007"}) {
+	if places := choose([]string{"load"}, naming{}, []*labels.Matcher{matcher}).places; len(places) != 1 || !slices.Equal(places[0].Meters, []string{"007"}) {
 		t.Errorf("it reads %.200v", places)
 	}
 }

@@ -32,6 +32,8 @@ const (
 
 	// maxSamples bounds what one query loads, and separately what the engine holds while it computes.
 	maxSamples = 4_000_000
+	// maxRanked bounds the values that are kept for quantiles. They take half as much as a sample.
+	maxRanked = 2 * maxSamples
 	// seriesSamples is what a series' labels and bookkeeping cost, counted in samples.
 	seriesSamples = 20
 	// The engine makes room for each step of a series, up to roomySteps, however few samples it has.
@@ -153,6 +155,8 @@ func longestLabel(node parser.Node) int {
 type budget struct {
 	staticCost
 	samples int64
+	// ranked counts the bare values that quantiles keep.
+	ranked int64
 }
 
 func (b *budget) addSeries(u *use) {
@@ -161,7 +165,7 @@ func (b *budget) addSeries(u *use) {
 }
 
 func (b *budget) checkMemory() error {
-	if b.samples > maxSamples {
+	if b.samples > maxSamples || b.ranked > maxRanked {
 		return errTooManySamples
 	}
 	if b.room > maxRoom {

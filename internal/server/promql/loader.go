@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/promql"
 
@@ -47,6 +46,13 @@ type loader struct {
 	// betweenMeters, if set, is called before the rows of each meter, when the series so far are whole.
 	betweenMeters func(next []byte) error
 
+	// The current meter has the last own of the series. It has one for each field in each of its variants, and variant is that of its last rows.
+	own      int
+	variants []variant
+	variant  int
+	// showing holds, for each field of the current meter, the series that has its last sample, or unwanted.
+	showing []int
+
 	labels labels.ScratchBuilder
 	place  point.Selector
 	answer *query.Answer
@@ -65,6 +71,15 @@ type loader struct {
 	magnitude float64
 }
 
+// variant is a meter while the named labels have some values.
+type variant struct {
+	key string
+	// first is the index of its first field's series, or unwanted if the selector refuses those values.
+	first int
+}
+
+const unwanted = -1
+
 func newLoader(q *querier, u *use, g grid, c choice) *loader {
 	l := &loader{querier: q, use: u, grid: g, choice: c, settings: &q.reader.View().Settings, cellWidth: 1, cellEdge: g.first}
 	switch u.need {
@@ -73,8 +88,8 @@ func newLoader(q *querier, u *use, g grid, c choice) *loader {
 	case needFigures:
 		l.cellWidth = gcd(g.reach, g.step)
 	}
-	if u.foldedBy != 0 {
-		l.whole = newFold(u.foldedBy, g)
+	if u.folding != nil {
+		l.whole = newFold(u, g, &q.budget)
 	}
 	return l
 }
@@ -108,9 +123,7 @@ func (l *loader) load(ctx context.Context) error {
 		}
 	}
 	if l.whole != nil {
-		l.series = []prom.Series{l.whole.result()}
-		l.budget.addSeries(l.use)
-		l.budget.samples += int64(len(l.whole.steps))
+		l.series = l.whole.result()
 	}
 	l.series, l.counts = slices.DeleteFunc(l.series, isEmpty), slices.DeleteFunc(l.counts, isEmpty)
 	return nil
@@ -148,8 +161,7 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 // open lets the stores reduce wide cells. A summary cannot stand for a cell's last point, nor for a part of its bucket, and raw
 // points that are kept in the cold tier are more exact than its summaries.
 func (l *loader) open(ctx context.Context, q plan.Plan) (err error) {
-	pooled := l.pooled && l.choice.exact && len(l.choice.fields) == 1 &&
-		(l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
+	pooled := l.pooled && l.choice.canPool() && (l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
 	// The stores' totals make most pooled reads short, however many meters they cover.
 	q.RefuseBulk = !pooled && !l.request.bulk
 	cells := plan.Group{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: !pooled}
@@ -161,7 +173,10 @@ func (l *loader) open(ctx context.Context, q plan.Plan) (err error) {
 	if l.need == needLast {
 		reduce = plan.LastOfSteps{}
 	}
-	if (pooled || l.cellWidth >= minSummedCell) && (cells.Lag > 0 || q.From >= l.reader.HotFrom() || l.settings.ColdURL == "") {
+	if q = q.Where(l.choice.tests...); !pooled && len(l.request.naming.labels) > 0 {
+		// A cell may have points of two series. The points that a test refuses may end the meter's earlier series.
+		q.ByMeter, q.By, q.Throughout = true, l.request.naming.labels, true
+	} else if (pooled || l.cellWidth >= minSummedCell) && (cells.Lag > 0 || q.From >= l.reader.HotFrom() || l.settings.ColdURL == "") {
 		l.answer, err = l.reader.Run(ctx, q.Grouped(cells, reduce))
 		if rpc.CodeOf(err) != rpc.Invalid {
 			l.reduced = true
@@ -180,10 +195,8 @@ func (l *loader) cellsAreWholeBuckets() bool {
 
 func (l *loader) addAnswer(place point.Selector) error {
 	for meter, begun, wanted := "", false, false; ; {
-		rows, err := l.answer.Next()
-		if lost, ok := errors.AsType[*query.LostError](err); ok {
-			addOnce(&l.notes.Warnings, LostWarning(lost))
-		} else if err != nil {
+		rows, err := l.notes.next(l.answer)
+		if err != nil {
 			return err
 		}
 		if rows == nil {
@@ -200,35 +213,62 @@ func (l *loader) addAnswer(place point.Selector) error {
 			}
 			meter, begun = string(rows.Meter), true
 			wanted = l.choice.exact || matchesAll(l.choice.filters, meter)
-			if wanted {
-				// The rows of all the meters of a place have no id, but their series needs a label of its own.
-				l.beginMeter(cmp.Or(meter, place.Keys.Start))
-			}
 		}
-		for field := 0; wanted && field < len(l.answer.Fields); field++ {
-			if err := l.addRows(rows, field); err != nil {
-				return err
-			}
+		if wanted {
+			// The rows of all the meters of a place have no id, but their series needs a label of its own.
+			err = l.addRun(cmp.Or(meter, place.Keys.Start), rows)
 		}
-		if err := l.budget.checkMemory(); err != nil {
+		if err := cmp.Or(err, l.budget.checkMemory()); err != nil {
 			return err
 		}
 	}
 }
 
-func (l *loader) beginMeter(meter string) {
-	l.widened = append(l.widened[:0], make([]bucket, len(l.answer.Fields))...)
+func (l *loader) addRun(meter string, rows *query.Rows) (err error) {
+	if len(l.variants) == 0 {
+		l.widened = append(l.widened[:0], make([]bucket, len(l.answer.Fields))...)
+		for range l.answer.Fields {
+			l.meanAt, l.showing = append(l.meanAt, never), append(l.showing, unwanted)
+		}
+	}
+	if len(l.variants) == 0 || l.variants[l.variant].key != string(rows.Labels) {
+		if !l.plain {
+			err = l.endMeans() // No later point replaces a mean in a window of the series before.
+		}
+		if l.variant = slices.IndexFunc(l.variants, func(v variant) bool { return v.key == string(rows.Labels) }); l.variant < 0 {
+			l.beginVariant(meter, rows.Labels)
+		}
+	}
+	for field := 0; err == nil && field < len(l.answer.Fields); field++ {
+		switch first := l.variants[l.variant].first; {
+		case first != unwanted:
+			err = l.addRows(rows, field, first+field)
+		case l.plain:
+			err = l.passRows(rows, field)
+		}
+	}
+	return err
+}
+
+func (l *loader) beginVariant(meter string, key []byte) {
+	n := l.request.naming
+	if l.variant = len(l.variants); !l.choice.acceptsLabels(n, key) {
+		l.variants = append(l.variants, variant{string(key), unwanted})
+		return
+	}
+	l.variants, l.own = append(l.variants, variant{string(key), len(l.series)}), l.own+len(l.answer.Fields)
 	for _, name := range l.answer.Fields {
+		var series prom.Series
+		if l.whole == nil || !l.whole.keepsNone() {
+			series.Metric = n.metric(&l.labels, name, meter, l.answer.By, key)
+		}
 		if l.whole != nil {
 			// This reuses the memory of the last meter's samples.
-			l.series, l.meanAt = slices.Grow(l.series, 1)[:len(l.series)+1], append(l.meanAt, never)
+			l.series = slices.Grow(l.series, 1)[:len(l.series)+1]
+			l.series[len(l.series)-1].Metric = series.Metric
 			continue
 		}
-		l.labels.Reset()
-		l.labels.Add(model.MetricNameLabel, name)
-		l.labels.Add(MeterLabel, meter)
-		series := prom.Series{Metric: l.labels.Labels()}
-		l.series, l.meanAt = append(l.series, series), append(l.meanAt, never)
+		l.series = append(l.series, series)
 		l.budget.addSeries(l.use)
 		if l.statistic == plan.Sum {
 			l.counts = append(l.counts, series)
@@ -236,29 +276,56 @@ func (l *loader) beginMeter(meter string) {
 	}
 }
 
+// show notes which series has a field's sample at a time. A plain selector gives only the meter's last sample, so any other series ends then.
+func (l *loader) show(field, series int, t int64) {
+	if before := l.showing[field]; l.plain && before != unwanted && before != series {
+		l.extend(&l.series[before], cell{prom.FPoint{T: t, F: stale}, 1, l.cellEnd(t)})
+	}
+	l.showing[field] = series
+}
+
+// passRows takes rows whose labels a plain selector refuses. They only end the series before them.
+func (l *loader) passRows(rows *query.Rows, field int) error {
+	for i := 0; i < len(rows.Times) && l.showing[field] != unwanted; i++ {
+		t, _, count := l.sample(rows, field, i)
+		if count == 0 {
+			continue
+		}
+		l.show(field, unwanted, t)
+		if !rows.Raw() && l.grid.cuts(bucket{rows.Times[i] / millisecond, t}) {
+			return l.showMean() // The summary does not say when in its bucket the series ended.
+		}
+		return l.replaceMean(field, t, never)
+	}
+	return nil
+}
+
+// endMeans notes that no later point replaces the means so far.
+func (l *loader) endMeans() (err error) {
+	for field := range l.meanAt {
+		err = cmp.Or(err, l.replaceMean(field, never, never))
+	}
+	return err
+}
+
 func (l *loader) endMeter() error {
-	for i := len(l.series) - len(l.meanAt); l.divided && i < len(l.series); i++ {
+	for i := len(l.series) - l.own; l.divided && i < len(l.series); i++ {
 		for cell, count := range l.counts[i].Floats {
 			l.series[i].Floats[cell].F /= count.F
 		}
 	}
-	shown := slices.ContainsFunc(l.meanAt, func(t int64) bool { return t != never })
-	l.meanAt, l.magnitude = l.meanAt[:0], 0
-	if shown {
-		if err := l.showMean(); err != nil {
-			return err
-		}
-	}
-	if l.whole == nil {
-		return nil
+	err := l.endMeans()
+	l.meanAt, l.showing, l.variants, l.own, l.magnitude = l.meanAt[:0], l.showing[:0], l.variants[:0], 0, 0
+	if err != nil || l.whole == nil {
+		return err
 	}
 	for i := range l.series {
 		s := &l.series[i]
-		l.budget.spend(l.whole.add(s.Floats))
+		l.budget.spend(l.whole.add(*s))
 		l.budget.samples, s.Floats = l.budget.samples-int64(len(s.Floats)), s.Floats[:0]
 	}
 	l.series = l.series[:0]
-	return l.budget.check()
+	return cmp.Or(l.budget.checkMemory(), l.budget.check())
 }
 
 // showMean notes that a bucket's mean will stand in for points, or fails if it must not.
@@ -276,13 +343,16 @@ func (l *loader) showMean() error {
 }
 
 // addRows folds one field of the rows into its series, cell by cell.
-func (l *loader) addRows(rows *query.Rows, field int) error {
+func (l *loader) addRows(rows *query.Rows, field, series int) error {
 	var pending cell
-	series, coldRows := len(l.series)-len(l.answer.Fields)+field, !rows.Raw() && !l.reduced
+	coldRows := !rows.Raw() && !l.reduced
 	for i := range rows.Times {
 		t, value, count := l.sample(rows, field, i)
 		if count == 0 {
 			continue
+		}
+		if l.showing[field] != series {
+			l.show(field, series, t)
 		}
 		if value == 0 && !rows.Raw() && l.isExtreme() {
 			l.noteZero(cellID{string(rows.Meter), field, t}, series, &rows.Fields[field], i)

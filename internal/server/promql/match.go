@@ -9,7 +9,10 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 const (
@@ -27,16 +30,62 @@ type choice struct {
 	filters []*labels.Matcher
 	// exact is set if the places hold no other meters.
 	exact bool
+	// labelled are the matchers of the cluster's labels.
+	labelled []*labels.Matcher
+	// tests let the stores leave out what the filters and those refuse.
+	tests []plan.Test
 }
 
-func choose(fields []string, matchers []*labels.Matcher) choice {
+// canPool reports whether the stores can add up all that is chosen, without a look at each meter.
+func (c choice) canPool() bool { return c.exact && len(c.labelled) == 0 && len(c.fields) == 1 }
+
+// choose gives the stores a test of ids only once they all know such tests. The filters are applied again anyway.
+func (e *Engine) choose(n naming, matchers []*labels.Matcher) choice {
+	view := e.reader.View()
+	c := choose(view.Settings.Fields, n, matchers)
+	for _, m := range c.labelled {
+		c.tests = append(c.tests, testOf(m.Name, m))
+	}
+	for i := 0; i < len(c.filters) && !c.exact && view.Format >= cluster.FormatPlans; i++ {
+		c.tests = append(c.tests, testOf(plan.ID, c.filters[i]))
+	}
+	return c
+}
+
+// testOf prefers a list of values to a pattern, since stores can search their labels for those.
+func testOf(label string, m *labels.Matcher) plan.Test {
+	test := plan.Is(label, m.Value)
+	if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+		if test = plan.Is(label, m.SetMatches()...); len(test.Texts) == 0 {
+			test = plan.Matches(label, m.Value)
+		}
+	}
+	test.Not = m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp
+	return test
+}
+
+// acceptsLabels reports whether the matchers accept a key that has the values of all the named labels.
+func (c *choice) acceptsLabels(n naming, key []byte) bool {
+	for i, value := range query.LabelValues(key) {
+		for _, m := range c.labelled {
+			if i < len(n.labels) && m.Name == n.labels[i] && !m.Matches(string(value)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func choose(fields []string, n naming, matchers []*labels.Matcher) choice {
 	c, stems := choice{}, anything
 	var names []*labels.Matcher
 	for _, m := range matchers {
-		switch m.Name {
-		case model.MetricNameLabel:
+		switch {
+		case m.Name == model.MetricNameLabel:
 			names = append(names, m)
-		case MeterLabel:
+		case slices.Contains(n.labels, m.Name):
+			c.labelled = append(c.labelled, m)
+		case n.isMeter(m.Name):
 			c.filters = append(c.filters, m)
 			if breadth(stemsOfMatcher(m)) < breadth(stems) {
 				stems = stemsOfMatcher(m)

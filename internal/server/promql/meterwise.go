@@ -16,60 +16,69 @@ import (
 // partLabel has a part's number, in the selector that takes its place.
 const partLabel = "__part__"
 
-// part is an expression whose result for a meter depends on that meter alone.
+// part is an expression that the engine does not evaluate with the rest of its query.
 type part struct {
-	text string
-	// If top is set, only so many of the highest values at each step are used, or of the lowest.
-	top    int
-	lowest bool
+	// Either the stores evaluate it, or it has a text whose result for a meter depends on that meter alone.
+	pushed *pushed
+	text   string
+	// If top is set, only the best values at each step are used.
+	top *top
 }
+
+// addPart appends a part to a list, and returns the selector that takes its place.
+func addPart(parts *[]part, p part) parser.Expr {
+	*parts = append(*parts, p)
+	return &parser.VectorSelector{LabelMatchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, partLabel, strconv.Itoa(len(*parts)-1))}}
+}
+
+// namesAPart reports whether a user's expression has a selector that would be taken for that of a part.
+func namesAPart(expr parser.Expr) bool { return slices.Contains(namesIn(expr), partLabel) }
 
 // cutParts returns the expression with selectors in the place of its parts, which it appends to a list.
 func cutParts(expr parser.Expr, parts *[]part, trustPools bool) parser.Expr {
-	cut := func(inner parser.Expr, p part) parser.Expr {
-		p.text = inner.String()
-		*parts = append(*parts, p)
-		return &parser.VectorSelector{LabelMatchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, partLabel, strconv.Itoa(len(*parts)-1))}}
-	}
 	if expr.Type() == parser.ValueTypeVector && isMeterwise(expr) && filters(expr) {
-		return cut(expr, part{})
+		return addPart(parts, part{text: expr.String()})
 	}
-	switch node := unwrapped(expr).(type) {
-	case *parser.AggregateExpr:
-		n, literal := unwrapped(node.Param).(*parser.NumberLiteral)
-		switch overAll := !node.Without && len(node.Grouping) == 0 && isMeterwise(node.Expr); {
-		case overAll && foldable[node.Op] && !isFoldedAsItIs(node, trustPools):
-			node.Expr = cut(node.Expr, part{})
-		case overAll && (node.Op == parser.TOPK || node.Op == parser.BOTTOMK) && literal && 1 <= n.Val && n.Val <= maxSamples:
-			node.Expr = cut(node.Expr, part{top: int(n.Val), lowest: node.Op == parser.BOTTOMK})
-		default:
-			node.Expr = cutParts(node.Expr, parts, trustPools)
-		}
-	case *parser.BinaryExpr:
-		node.LHS, node.RHS = cutParts(node.LHS, parts, trustPools), cutParts(node.RHS, parts, trustPools)
-	case *parser.UnaryExpr:
-		node.Expr = cutParts(node.Expr, parts, trustPools)
-	case *parser.Call:
-		for i, arg := range node.Args {
-			// The labels of absent come from its selector, and info takes only a selector.
-			if node.Func.Name != "absent" && node.Func.Name != "info" {
-				node.Args[i] = cutParts(arg, parts, trustPools)
-			}
+	if node, ok := unwrapped(expr).(*parser.AggregateExpr); ok && isMeterwise(node.Expr) {
+		_, isFoldedAsItIs := unwrapped(node.Expr).(*parser.VectorSelector)
+		isFoldedAsItIs = isFoldedAsItIs || trustPools && isPoolOfWindows(node)
+		if top := topOf(node); top != nil || foldingOf(node) != nil && !isFoldedAsItIs {
+			node.Expr = addPart(parts, part{text: node.Expr.String(), top: top})
+			return expr
 		}
 	}
+	cutOperands(expr, func(operand parser.Expr) parser.Expr { return cutParts(operand, parts, trustPools) })
 	return expr
 }
 
-// isFoldedAsItIs reports whether the stores or the loader make an aggregate over all series by themselves.
-func isFoldedAsItIs(node *parser.AggregateExpr, trustPools bool) bool {
-	switch inner := unwrapped(node.Expr).(type) {
-	case *parser.VectorSelector:
-		return true
+// cutOperands replaces each operand of an expression that may have a part, or be one.
+func cutOperands(expr parser.Expr, cut func(parser.Expr) parser.Expr) {
+	switch node := unwrapped(expr).(type) {
+	case *parser.AggregateExpr:
+		node.Expr = cut(node.Expr)
+	case *parser.BinaryExpr:
+		node.LHS, node.RHS = cut(node.LHS), cut(node.RHS)
+	case *parser.UnaryExpr:
+		node.Expr = cut(node.Expr)
 	case *parser.Call:
-		_, plain := unwrapped(inner.Args[0]).(*parser.MatrixSelector)
-		return trustPools && plain && pools[strings.Replace(inner.Func.Name, "count_", "sum_", 1)] == node.Op
+		for i, arg := range node.Args {
+			// The labels of absent come from its selector, info takes only a selector, and timestamp sees when a selector's point was taken.
+			_, isSelector := unwrapped(arg).(*parser.VectorSelector)
+			if name := node.Func.Name; name != "absent" && name != "info" && (name != "timestamp" || !isSelector) {
+				node.Args[i] = cut(arg)
+			}
+		}
 	}
-	return false
+}
+
+// isPoolOfWindows reports whether an aggregate is the same function of all the meters' points, so that stores may add those up.
+func isPoolOfWindows(node *parser.AggregateExpr) bool {
+	inner, _ := unwrapped(node.Expr).(*parser.Call)
+	if inner == nil || node.Without || len(node.Grouping) > 0 || pools[strings.Replace(inner.Func.Name, "count_", "sum_", 1)] != node.Op {
+		return false
+	}
+	_, plain := unwrapped(inner.Args[0]).(*parser.MatrixSelector)
+	return plain
 }
 
 // filters reports whether the expression has an operator that drops samples.
@@ -101,7 +110,7 @@ func isMeterwise(node parser.Node) bool {
 			return false
 		}
 	case *parser.AggregateExpr:
-		if node.Without == slices.Contains(node.Grouping, MeterLabel) || node.Op == parser.COUNT_VALUES {
+		if !keepsMeters(node) || node.Op == parser.COUNT_VALUES {
 			return false
 		}
 	}

@@ -8,31 +8,82 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/prometheus/common/model"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	stored "github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
-// A series has only the labels __name__ and meter, and PromQL takes any other for empty. An alert that names a feeder would then
-// find nothing, and never fire. So a name that means something to the cluster is refused, and any other gets a warning.
+// A meter's labels change, and a fleet's would make each series several times as large. So a series has only those that its query
+// names, as of each sample's time. PromQL takes any other name for an empty label, and an alert with a misspelt one would never fire.
+// So such a name gets a warning.
 
-// CheckNames refuses label names that the cluster knows and series lack, and returns a warning for those that nothing has.
-func (e *Engine) CheckNames(names ...string) (warnings []string, _ error) {
-	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == MeterLabel || strings.HasPrefix(name, "__") })
-	if len(names) == 0 {
-		return nil, nil
+// naming is what a query names of the cluster's labels.
+type naming struct {
+	labels []string
+	// tag is the cluster's meter tag, if the query uses that for the meter.
+	tag string
+}
+
+// name returns the naming of a query that uses some names, and a warning if one of them means nothing.
+func (e *Engine) name(names []string) (n naming, warnings []string, _ error) {
+	tag := e.reader.View().Settings.MeterTag
+	if tag != MeterLabel && slices.Contains(names, tag) {
+		n.tag = tag
 	}
-	if tag := e.reader.View().Settings.MeterTag; slices.Contains(names, tag) {
-		return nil, rpc.Errorf(rpc.Invalid, "%q is the cluster's meter tag, which PromQL calls %s; write that in its place", tag, MeterLabel)
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == MeterLabel || name == tag || isReserved(name) })
+	if len(names) == 0 {
+		return n, nil, nil
 	}
 	known, err := e.reader.LabelNames()
 	if err != nil {
-		return nil, err
+		return n, nil, err
 	}
-	if i := slices.IndexFunc(names, func(name string) bool { return stored.Index(known, name) >= 0 }); i >= 0 {
-		return nil, rpc.Errorf(rpc.Invalid, "%q is one of the cluster's labels, which PromQL's series do not have; "+
-			"choose meters by id, or give label= or by= to a call under /v1, such as /v1/band or /v1/total", names[i])
+	for _, name := range names {
+		switch i := stored.Index(known, name); {
+		case i < 0 && warnings == nil:
+			all := strings.Join(append([]string{MeterLabel}, known...), ", ")
+			warnings = []string{fmt.Sprintf("no series has the label %.70q, so it counts as empty; the labels are %s", name, all)}
+		case i < 0 || slices.Contains(n.labels, name):
+		case known[i] != name:
+			return n, nil, rpc.Errorf(rpc.Invalid, "the label %q is spelled %q, and PromQL tells capitals from small letters", name, known[i])
+		default:
+			n.labels = append(n.labels, name)
+		}
 	}
-	return []string{fmt.Sprintf("no series has the label %.70q, so it counts as empty; they have only %s", names[0], MeterLabel)}, nil
+	return n, warnings, nil
+}
+
+func isReserved(name string) bool { return strings.HasPrefix(name, model.ReservedLabelPrefix) }
+
+func (n naming) isMeter(name string) bool { return name == MeterLabel || n.tag != "" && name == n.tag }
+
+// keepsSeries reports whether an aggregation keeps a label that is none of the cluster's.
+func (n naming) keepsSeries(g grouping) bool {
+	return g.keeps(MeterLabel) || g.keeps(model.MetricNameLabel) || n.tag != "" && g.keeps(n.tag)
+}
+
+// metric returns the labels of a series. Its name and its meter may be empty. The key has the values of some labels.
+func (n naming) metric(b *labels.ScratchBuilder, name, meter string, by []string, key []byte) labels.Labels {
+	add := func(name, value string) {
+		if name != "" && value != "" {
+			b.Add(name, value)
+		}
+	}
+	b.Reset()
+	add(model.MetricNameLabel, name)
+	add(MeterLabel, meter)
+	if n.tag == "" && len(by) == 0 {
+		return b.Labels()
+	}
+	add(n.tag, meter)
+	for i, value := range query.LabelValues(key) {
+		if i < len(by) {
+			add(by[i], string(value))
+		}
+	}
+	b.Sort()
+	return b.Labels()
 }
 
 // namesIn returns the labels that an expression expects of the stored series. Those that it makes itself count only in a selector.

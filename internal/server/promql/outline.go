@@ -30,8 +30,10 @@ type use struct {
 	spoiler parser.Node
 	// pooled is set if only the figure over all meters is used, so that stores can add them up.
 	pooled bool
-	// foldedBy is the aggregation over all series that is made while they are read, if any.
-	foldedBy   parser.ItemType
+	// folding is the aggregation that is made while the series are read, if any.
+	folding *folding
+	// plain is set if the selector has no window.
+	plain      bool
 	inSubquery bool
 	// steps is how often the selector is evaluated, and workOfSample and workOfSeries what the engine spends on each.
 	steps, workOfSample, workOfSeries int64
@@ -44,7 +46,7 @@ type outline struct {
 	// uses is keyed by a selector's first matcher, which is all that the engine shows of the selector.
 	uses map[*labels.Matcher]*use
 	cost staticCost
-	// folded lists the aggregations that the engine will get one series for.
+	// folded lists the aggregations that the engine will get one series for each group of.
 	folded []*parser.AggregateExpr
 }
 
@@ -85,9 +87,7 @@ func newOutline(statement *parser.EvalStmt, spoiler parser.Node) *outline {
 	p := &outline{uses: map[*labels.Matcher]*use{}, cost: staticCost{labelBytes: longestLabel(statement.Expr)}}
 	p.visit(statement.Expr, scope{span: statement.End.UnixMilli() - statement.Start.UnixMilli(), step: statement.Interval.Milliseconds(), spoiler: spoiler})
 	for _, node := range p.folded {
-		if node.Op == parser.COUNT {
-			node.Op = parser.SUM
-		}
+		node.Op, node.Param = parser.MAX, nil // which leaves a single series as it is
 	}
 	return p
 }
@@ -98,7 +98,7 @@ func (p *outline) visit(expr parser.Expr, s scope) {
 	p.cost.spend(s.steps() * stepWork)
 	switch node := unwrapped(expr).(type) {
 	case *parser.VectorSelector:
-		u := use{need: needLast}
+		u := use{need: needLast, plain: true}
 		if stamped && node.Timestamp != nil && node.OriginalOffset < 0 {
 			u.need = needPoints // The engine's timestamp() ignores the offset, and so looks at an earlier point.
 		}
@@ -134,14 +134,14 @@ func (p *outline) visitAggregate(node *parser.AggregateExpr, s scope) {
 	case parser.COUNT_VALUES:
 		s = s.spoiltBy(node).breeding()
 	default:
-		s.spoiler = node
+		s.spoiler = new(*node) // A folded node is changed.
 	}
 	if node.Param == nil && !node.Without && len(node.Grouping) == 0 {
 		s.workOfSeries, s.pool = 0, node.Op
 	}
 	p.visit(node.Expr, s)
-	if selector, plain := unwrapped(node.Expr).(*parser.VectorSelector); plain && foldable[s.pool] && !s.inSubquery {
-		p.uses[selector.LabelMatchers[0]].foldedBy, p.folded = node.Op, append(p.folded, node)
+	if selector, plain := unwrapped(node.Expr).(*parser.VectorSelector); plain && foldingOf(node) != nil && !s.inSubquery {
+		p.uses[selector.LabelMatchers[0]].folding, p.folded = foldingOf(node), append(p.folded, node)
 	}
 }
 

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	prom "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 )
 
 // loadPart evaluates a part, and returns series from which its selector gets all that the rest of the query uses.
@@ -22,24 +21,28 @@ func (q *querier) loadPart(ctx context.Context, p part, u *use, g grid) (kept []
 		q.budget.samples += int64(len(kept[len(kept)-1].Floats))
 		return q.budget.checkMemory()
 	}
+	each := func(visit func(prom.Series) error) error {
+		if p.pushed != nil {
+			return p.pushed.each(ctx, q.reader, r, &q.notes, visit)
+		}
+		return q.engine.evaluateInBatches(ctx, r, u.spoiler, &q.notes, visit)
+	}
 	switch {
-	case u.foldedBy != 0:
-		whole := newFold(u.foldedBy, g)
-		err = q.engine.evaluateInBatches(ctx, r, u.spoiler, &q.notes, func(s prom.Series) error {
-			whole.add(s.Floats)
-			return nil
+	case u.folding != nil:
+		whole := newFold(u, g, &q.budget)
+		err = each(func(s prom.Series) error {
+			whole.add(s)
+			return q.budget.checkMemory()
 		})
-		kept = []prom.Series{whole.result()}
-	case 2*int64(p.top)*u.steps > maxSamples/2:
-		err = errTooManySamples
-	case p.top > 0:
-		best := ranking{part: p, grid: g, steps: make([][]ranked, u.steps)}
-		err = q.engine.evaluateInBatches(ctx, r, u.spoiler, &q.notes, best.add)
+		kept = whole.result()
+	case p.top != nil:
+		best := ranking{top: *p.top, grid: g, steps: u.steps, groups: map[string][][]ranked{}}
+		err = each(best.add)
 		for _, s := range best.result() {
 			err = cmp.Or(err, keep(s))
 		}
 	default:
-		err = q.engine.evaluateInBatches(ctx, r, u.spoiler, &q.notes, keep)
+		err = each(keep)
 	}
 	return kept, err
 }
@@ -49,17 +52,37 @@ func withGaps(samples []prom.FPoint, g grid) (marked []prom.FPoint) {
 	for i, s := range samples {
 		marked = append(marked, s)
 		if next := s.T + g.step; next <= g.last && (i+1 == len(samples) || samples[i+1].T > next) {
-			marked = append(marked, prom.FPoint{T: next, F: math.Float64frombits(value.StaleNaN)})
+			marked = append(marked, prom.FPoint{T: next, F: stale})
 		}
 	}
 	return marked
 }
 
-// ranking keeps a part's top values at each step.
+// top is a topk or a bottomk.
+type top struct {
+	count  int
+	lowest bool
+	grouping
+}
+
+// topOf returns nil unless the aggregation keeps a fixed number of each group's series, and a group has several meters.
+func topOf(node *parser.AggregateExpr) *top {
+	if node.Op != parser.TOPK && node.Op != parser.BOTTOMK || keepsMeters(node) {
+		return nil
+	}
+	if count, known := constantOf(node.Param); known && 1 <= count && count <= maxSamples {
+		return &top{int(count), node.Op == parser.BOTTOMK, groupingOf(node)}
+	}
+	return nil
+}
+
+// ranking keeps a part's top values, for each group and step.
 type ranking struct {
-	part
+	top
 	grid   grid
-	steps  [][]ranked
+	steps  int64
+	groups map[string][][]ranked
+	key    []byte
 	series int // so far
 }
 
@@ -80,14 +103,23 @@ func (r *ranking) compare(a, b ranked) int {
 // cut leaves the best of some values, in order. Of those that tie, the first stay.
 func (r *ranking) cut(values []ranked) []ranked {
 	slices.SortStableFunc(values, r.compare)
-	return values[:min(len(values), r.top)]
+	return values[:min(len(values), r.count)]
 }
 
 func (r *ranking) add(s prom.Series) error {
+	r.key = r.keyOf(r.key, s.Metric)
+	steps := r.groups[string(r.key)]
+	if steps == nil {
+		if 2*int64(r.count)*r.steps*int64(len(r.groups)+1) > maxSamples/2 {
+			return errTooManySamples
+		}
+		steps = make([][]ranked, r.steps)
+		r.groups[string(r.key)] = steps
+	}
 	for _, sample := range s.Floats {
-		best, next := &r.steps[(sample.T-r.grid.first)/r.grid.step], ranked{sample.F, r.series, s.Metric}
-		if len(*best) < r.top || r.compare(next, (*best)[r.top-1]) < 0 {
-			if *best = append(*best, next); len(*best)%r.top == 0 {
+		best, next := &steps[(sample.T-r.grid.first)/r.grid.step], ranked{sample.F, r.series, s.Metric}
+		if len(*best) < r.count || r.compare(next, (*best)[r.count-1]) < 0 {
+			if *best = append(*best, next); len(*best)%r.count == 0 {
 				*best = r.cut(*best)
 			}
 		}
@@ -99,9 +131,11 @@ func (r *ranking) add(s prom.Series) error {
 // result returns the series that are among the best at some step, with those samples, in the order in which they came.
 func (r *ranking) result() (all []prom.Series) {
 	byNumber := map[int]prom.Series{}
-	for i, values := range r.steps {
-		for _, v := range r.cut(values) {
-			byNumber[v.series] = prom.Series{Metric: v.metric, Floats: append(byNumber[v.series].Floats, prom.FPoint{T: r.grid.first + int64(i)*r.grid.step, F: v.value})}
+	for _, steps := range r.groups {
+		for i, values := range steps {
+			for _, v := range r.cut(values) {
+				byNumber[v.series] = prom.Series{Metric: v.metric, Floats: append(byNumber[v.series].Floats, prom.FPoint{T: r.grid.first + int64(i)*r.grid.step, F: v.value})}
+			}
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(byNumber)) {

@@ -37,6 +37,16 @@ func (n *Notes) add(answer *query.Answer) {
 	}
 }
 
+// next returns the next rows of an answer. A known loss ends it with a warning.
+func (n *Notes) next(answer *query.Answer) (*query.Rows, error) {
+	rows, err := answer.Next()
+	if lost, ok := errors.AsType[*query.LostError](err); ok {
+		addOnce(&n.Warnings, LostWarning(lost))
+		return nil, nil
+	}
+	return rows, err
+}
+
 func (n *Notes) join(other Notes) {
 	for _, warning := range other.Warnings {
 		addOnce(&n.Warnings, warning)
@@ -96,7 +106,7 @@ func (q *querier) load(ctx context.Context, hints *storage.SelectHints, matchers
 		return &seriesSet{rest: series}, cmp.Or(err, q.charge(u, series))
 	}
 	matchers = unmarked(matchers)
-	l := newLoader(q, u, q.gridOf(u, hints), choose(q.reader.View().Settings.Fields, matchers))
+	l := newLoader(q, u, q.gridOf(u, hints), q.engine.choose(q.request.naming, matchers))
 	if q.batch != nil {
 		return q.batch.next(l, matchers)
 	}

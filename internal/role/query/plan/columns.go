@@ -53,7 +53,7 @@ func (p *Plan) Table(kind point.FieldKind) (Table, bool) {
 	case Breaks:
 		return Table{ByMeter: true, Timed: true, Columns: []Column{{Name: "before"}, {Name: "after"}}, Totals: []Column{estimated}}, true
 	case Energy:
-		t := Table{ByMeter: p.Group.ByMeter, Timed: true, Totals: []Column{estimated}}
+		t := Table{ByMeter: p.ByMeter, Timed: true, Totals: []Column{estimated}}
 		t.Columns = []Column{{Name: "meters"}, {Name: "value"}, {Name: "import"}, {Name: "export"}, estimated}
 		if kind.Quantity.IsTotal() {
 			t.Columns = append(t.Columns, count("breaks"), Column{Name: "estimated_part", Flagged: true})

@@ -1,0 +1,335 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/role/query/windows"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// A question about a fleet mostly computes something from each meter's recent points, and keeps little of it. Sending the points to a
+// router costs more than all the rest. So in a report of windows, a store evaluates each meter that no other group had during the
+// range, and sends its samples, or only the tallies of its groups. Of any other meter it sends the points, and the router evaluates those.
+
+const (
+	// maxWindows bounds the windows of a plan, and maxWindowPoints the points of one meter in all of them, which are held at once.
+	maxWindows, maxWindowPoints = 1 << 14, 1 << 18
+	// windowPointBytes is what each of those takes, in lists that grow by doubling.
+	windowPointBytes = 32
+	// maxOverlap bounds how many windows may add up one point, and so the work between two pauses.
+	maxOverlap = 64
+)
+
+var (
+	errColdWindows = rpc.Errorf(rpc.Invalid, "the windows reach into cold time")
+	errManyPoints  = rpc.Errorf(rpc.Invalid, "a meter has more than %d points in the windows", maxWindowPoints)
+)
+
+// windowing is the part of a survey that a report of windows has.
+type windowing struct {
+	plan.Windows
+	// groupLabels is how many of the survey's labels in by make a group. The others only tell a meter's series apart.
+	groupLabels int
+}
+
+func (r *Reader) windows(ctx context.Context, p plan.Plan, w plan.Windows) (*Answer, error) {
+	s := &survey{report: reportOfWindows, byMeter: p.ByMeter, windowing: &windowing{w, len(p.By)}}
+	if !s.windowing.isSound() {
+		return nil, rpc.Errorf(rpc.Invalid, "the windows are too many, overlap too much, or lie outside the times that can be stored")
+	}
+	p.From, p.To, p.Skip = w.First-int64(w.Reach)+1, w.End(w.Count-1)+1, plan.Only(w.Field)
+	if r.MayBeCold(p.From) {
+		return nil, errColdWindows
+	}
+	how := program{op: opSumByMeter, group: plan.Group{By: slices.Concat(p.By, w.Apart)}, survey: s}
+	if w.Count == 1 && w.Function.TakesLastPoint() {
+		how.op = opNewest
+	}
+	a, err := r.open(ctx, p, how)
+	if err != nil {
+		return nil, err
+	}
+	if a.By = p.By; a.Widened {
+		a.Close()
+		return nil, errColdWindows
+	}
+	return a, nil
+}
+
+func (w *windowing) isSound() bool { return CanEvaluate(w.Windows) && w.groupLabels >= 0 }
+
+// CanEvaluate reports whether windows are within the limits of a plan.
+func CanEvaluate(w plan.Windows) bool {
+	const farthest = math.MaxInt64 / 2
+	step, reach := int64(w.Step), int64(w.Reach)
+	switch {
+	case w.Count < 1 || w.Count > maxWindows || w.First < 0 || w.First > farthest || reach <= 0 || reach > farthest:
+		return false
+	case w.Count > 1 && (step <= 0 || step > farthest/int64(w.Count)):
+		return false
+	case w.Count > maxOverlap && !w.Function.TakesLastPoint() && reach/step > maxOverlap:
+		return false
+	}
+	isRank := 0 <= w.Across.Rank && w.Across.Rank <= 1
+	return step >= 0 && isRank && w.Function < plan.Functions && w.Across.Kind < plan.AggregateKinds
+}
+
+func appendFloat(dst []byte, f float64) []byte {
+	return binary.LittleEndian.AppendUint64(dst, math.Float64bits(f))
+}
+
+func (p *parser) float() float64 {
+	if len(p.Rest) < 8 {
+		p.Fail()
+		return 0
+	}
+	return math.Float64frombits(binary.LittleEndian.Uint64(p.Take(8)))
+}
+
+func (w *windowing) append(dst []byte) []byte {
+	dst = appendInts(dst, w.First, int64(w.Count), int64(w.Step), int64(w.Reach), int64(w.Function), int64(w.Across.Kind), int64(w.groupLabels))
+	dst = appendInts(dst, int64(len(w.Then)))
+	for _, o := range w.Then {
+		dst = appendFloat(appendInts(dst, int64(o.Operator), flag(o.Swapped, 1), flag(o.Flag, 1)), o.Constant)
+	}
+	return dst
+}
+
+func (p *parser) windowing() *windowing {
+	w := new(windowing)
+	w.First, w.Count, w.Step, w.Reach = p.Int(), int(p.Int()), time.Duration(p.Int()), time.Duration(p.Int())
+	w.Function, w.Across.Kind, w.groupLabels = plan.Function(p.Int()), plan.AggregateKind(p.Int()), int(p.Int())
+	for range p.count() {
+		w.Then = append(w.Then, plan.Operation{Operator: plan.Operator(p.Int()), Swapped: p.Int() != 0, Flag: p.Int() != 0, Constant: p.float()})
+	}
+	return w
+}
+
+// sampleCell is a cell of a report of windows. Its steps are the windows' numbers.
+type sampleCell struct{ windows.Tally }
+
+const sampleCellBytes = int(unsafe.Sizeof(sampleCell{}))
+
+var windowNumbers = steps{width: 1}
+
+func (c *sampleCell) empty() bool                { return c.IsEmpty() }
+func (c *sampleCell) appendTo(dst []byte) []byte { return c.Append(dst) }
+func (c *sampleCell) addFrom(p *parser)          { c.Join(&p.Reader) }
+
+// An evaluator works out the samples of whole meters, on a store or on a router.
+type evaluator struct {
+	*windowing
+	// cells is nil in a report by meter.
+	cells *grid[sampleCell, *sampleCell]
+	// points are those of the meter in hand, and part those of one of its series.
+	points, part windows.Series
+	samples      []windows.Sample
+	// note has the samples of the meter in hand, in a report by meter.
+	note []byte
+}
+
+func newEvaluator(s *survey) *evaluator {
+	e := &evaluator{windowing: s.windowing}
+	if !s.byMeter {
+		e.cells = newGrid[sampleCell](point.Span{To: int64(e.Count)}, &windowNumbers, sampleCellBytes)
+	}
+	return e
+}
+
+// evaluate puts the samples of the meter in hand into the cells, or into the note. It may reorder the stays.
+func (e *evaluator) evaluate(meter []byte, stays []stay) error {
+	if e.note = e.note[:0]; len(e.points.Times) == 0 {
+		return nil
+	}
+	if len(stays) > 1 {
+		slices.SortStableFunc(stays, func(a, b stay) int { return bytes.Compare(a.key, b.key) })
+	}
+	for len(stays) > 0 {
+		n := 1
+		for n < len(stays) && bytes.Equal(stays[n].key, stays[0].key) {
+			n++
+		}
+		if err := e.evaluateSeries(stays[:n]); err != nil {
+			return rpc.Errorf(rpc.Invalid, "meter %q: %v", meter, err)
+		}
+		e.keep(meter, stays[0].key)
+		stays = stays[n:]
+	}
+	return nil
+}
+
+// evaluateSeries sets the samples to those of the series that has some stays, which are in order.
+func (e *evaluator) evaluateSeries(stays []stay) (err error) {
+	times := e.points.Times
+	switch {
+	case stays[0].Contains(times[0]) && stays[0].Contains(times[len(times)-1]):
+		e.samples, err = e.points.Evaluate(e.samples[:0], &e.Windows)
+	case e.Function == plan.Current:
+		e.samples, err = e.points.Evaluate(e.samples[:0], &e.Windows)
+		e.samples = slices.DeleteFunc(e.samples, func(s windows.Sample) bool {
+			for len(stays) > 0 && stays[0].To <= s.Last {
+				stays = stays[1:]
+			}
+			return len(stays) == 0 || s.Last < stays[0].From
+		})
+	default:
+		e.part.Reset()
+		for _, stay := range stays {
+			e.part.AddWithin(&e.points, stay.Span)
+		}
+		e.samples, err = e.part.Evaluate(e.samples[:0], &e.Windows)
+	}
+	return err
+}
+
+// keep takes the samples of one series.
+func (e *evaluator) keep(meter, key []byte) {
+	switch {
+	case len(e.samples) == 0:
+	case e.cells == nil:
+		e.note = appendInts(appendText(e.note, key), int64(len(e.samples)))
+		previous := 0
+		for _, s := range e.samples {
+			e.note, previous = appendFloat(binary.AppendUvarint(e.note, uint64(s.Window-previous)), s.Value), s.Window
+		}
+	default:
+		key = firstValues(key, e.groupLabels)
+		for _, s := range e.samples {
+			cell, _ := e.cells.at(key, int64(s.Window))
+			cell.Add(e.Across.Kind, s.Value, meter)
+		}
+		if e.Across.Kind == plan.Quantile {
+			e.cells.grow(len(e.samples) * windows.SampleBytes)
+		}
+	}
+}
+
+// firstValues returns the part of a key that has so many labels.
+func firstValues(key []byte, labels int) []byte {
+	end := 0
+	for range labels {
+		end += bytes.IndexByte(key[end:], valueEnd) + 1
+	}
+	return key[:end]
+}
+
+// windowBooks is a router's state while it gathers a report of windows.
+type windowBooks struct {
+	*evaluator
+	// stays and loose are what the groups have sent of the meter in hand, if it lay in several.
+	stays []stay
+	loose []loosePoint
+	// unread is what is left of the samples of the meter in hand, and out has those of one series.
+	unread parser
+	out    Rows
+}
+
+type loosePoint struct {
+	time  int64
+	value point.Value
+}
+
+// gatherWindows prepares the answer for a report of windows.
+func (a *Answer) gatherWindows(s *survey) {
+	b := &windowBooks{evaluator: newEvaluator(s)}
+	nextSeries := cursor(b.nextSeries)
+	a.gatherer = &gatherer{
+		answer: a, addCells: b.addCells, addNote: b.addNote, memory: b.memory, rows: b.groups,
+		endMeter: func(meter []byte) (cursor, error) { return nextSeries, b.endMeter(meter) },
+	}
+}
+
+func (b *windowBooks) memory() int {
+	bytes := cap(b.loose) * 2 * windowPointBytes
+	if b.cells != nil {
+		bytes += b.cells.memory
+	}
+	return bytes
+}
+
+func (b *windowBooks) addCells(p *parser) error {
+	switch {
+	case len(p.Rest) == 0:
+		return nil
+	case b.cells == nil:
+		return errMalformed
+	case b.Across.Kind == plan.Quantile:
+		b.cells.grow(len(p.Rest) * windows.SampleBytes / 8)
+	}
+	return b.cells.addTiles(p)
+}
+
+func (b *windowBooks) addNote(kind byte, note *parser) error {
+	if kind == noteOfSamples {
+		b.unread = *note
+		return nil
+	}
+	b.stays = b.stays[:0]
+	for range note.count() {
+		b.stays = append(b.stays, stay{Span: point.Span{From: note.Int(), To: note.Int()}, key: note.text()})
+	}
+	for t := int64(0); len(note.Rest) > 0 && len(b.loose) <= maxWindowPoints; {
+		t += note.Int()
+		b.loose = append(b.loose, loosePoint{t, note.value()})
+	}
+	switch {
+	case note.Bad || kind != noteOfPoints:
+		return errMalformed
+	case len(b.loose) > maxWindowPoints:
+		return errManyPoints
+	}
+	return nil
+}
+
+// endMeter evaluates a meter of which the groups have sent points.
+func (b *windowBooks) endMeter(meter []byte) error {
+	if b.out.Meter = meter; len(b.loose) == 0 {
+		return nil
+	}
+	slices.SortFunc(b.loose, func(x, y loosePoint) int { return cmp.Compare(x.time, y.time) })
+	b.points.Reset()
+	for _, p := range b.loose {
+		b.points.AddPoint(p.time, p.value)
+	}
+	err := b.evaluate(meter, b.stays)
+	b.loose, b.unread.Rest = b.loose[:0], b.note
+	return err
+}
+
+// nextSeries is the cursor over the series of the meter in hand.
+func (b *windowBooks) nextSeries() (*Rows, error) {
+	p, out := &b.unread, &b.out
+	if len(p.Rest) == 0 {
+		return nil, nil
+	}
+	out.Labels, out.Times, out.Samples = p.text(), out.Times[:0], out.Samples[:0]
+	window := 0
+	for range p.count() {
+		window += p.Below(b.Count - window)
+		out.Times, out.Samples = append(out.Times, b.End(window)), append(out.Samples, p.float())
+	}
+	if p.Bad || len(out.Times) == 0 {
+		return nil, errMalformed
+	}
+	return out, nil
+}
+
+// groups returns the rows of the cells.
+func (b *windowBooks) groups() cursor {
+	if b.cells == nil {
+		return noRows
+	}
+	begin := func(r *Rows, key []byte) { r.Labels, r.Times, r.Samples = key, r.Times[:0], r.Samples[:0] }
+	return b.cells.rows(begin, func(r *Rows, c *sampleCell, window point.Span) {
+		r.Times, r.Samples = append(r.Times, b.End(int(window.From))), append(r.Samples, c.Result(b.Across.Rank))
+	})
+}

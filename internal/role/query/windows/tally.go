@@ -1,0 +1,187 @@
+package windows
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/util/kahansum"
+
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+)
+
+// A Tally is a partial aggregate of the samples that some series have at one time. Tallies can be joined in any order. The zero
+// Tally is empty.
+type Tally struct {
+	count int64
+	kind  plan.AggregateKind
+	// value is a sum, an extreme or, for a variance, the mean. rest is the sum's rounding error, or the sum of the squared distances
+	// from that mean.
+	value, rest float64
+	// scaled is the sum by meanScale.
+	scaled float64
+	more   *rarities
+}
+
+// rarities are what most tallies do without.
+type rarities struct {
+	// samples are all of a quantile's.
+	samples []float64
+	// zeroOf is the meter of an extreme that is zero. Prometheus takes 0 and -0 for equal, and keeps that of the first series.
+	zeroOf string
+}
+
+// meanScale keeps a sum for a mean finite.
+const meanScale = 0x1p-64
+
+// SampleBytes is what each sample adds to the memory of a quantile, whose list grows by doubling.
+const SampleBytes = 16
+
+// IsEmpty reports whether the tally has no sample.
+func (t *Tally) IsEmpty() bool { return t.count == 0 }
+
+func (t *Tally) rare() *rarities {
+	if t.more == nil {
+		t.more = new(rarities)
+	}
+	return t.more
+}
+
+// Add takes a meter's sample. The meter may be empty if samples come in order of meter.
+func (t *Tally) Add(kind plan.AggregateKind, sample float64, meter []byte) {
+	switch t.kind = kind; kind {
+	case plan.Total, plan.Average:
+		t.value, t.rest = kahansum.Inc(sample, t.value, t.rest)
+		t.scaled += sample * meanScale
+	case plan.Least, plan.Greatest:
+		t.challenge(sample, meter)
+	case plan.Variance, plan.Deviation:
+		t.spread(1, sample, 0*sample*sample) // An infinite sample has no variance.
+	case plan.Quantile:
+		t.rare().samples = append(t.rare().samples, sample)
+	}
+	t.count++
+}
+
+func (t *Tally) challenge(sample float64, meter []byte) {
+	isFirst := t.count == 0 || math.IsNaN(t.value)
+	isBetter := t.kind == plan.Least && sample < t.value || t.kind == plan.Greatest && sample > t.value
+	isEarlierZero := sample == 0 && t.value == 0 && t.more != nil && string(meter) < t.more.zeroOf
+	if isFirst || isBetter || isEarlierZero {
+		if t.value = sample; sample == 0 {
+			t.rare().zeroOf = string(meter)
+		}
+	}
+}
+
+// spread joins so many samples to a variance, by their mean and the sum of their squared distances from it.
+func (t *Tally) spread(count int64, mean, squares float64) {
+	if t.count == 0 {
+		t.value, t.rest = mean, squares
+		return
+	}
+	distance, share := mean-t.value, float64(count)/float64(t.count+count)
+	t.value += distance * share
+	t.rest += squares + distance*distance*float64(t.count)*share
+}
+
+func appendFloats(dst []byte, floats ...float64) []byte {
+	for _, f := range floats {
+		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(f))
+	}
+	return dst
+}
+
+func readFloat(r *varint.Reader) float64 {
+	if len(r.Rest) < 8 {
+		r.Fail()
+		return 0
+	}
+	return math.Float64frombits(binary.LittleEndian.Uint64(r.Take(8)))
+}
+
+// Append encodes a tally that is not empty.
+func (t *Tally) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(t.kind)), uint64(t.count))
+	switch t.kind {
+	case plan.Total, plan.Variance, plan.Deviation:
+		return appendFloats(dst, t.value, t.rest)
+	case plan.Average:
+		return appendFloats(dst, t.value, t.rest, t.scaled)
+	case plan.Quantile:
+		return appendFloats(dst, t.more.samples...)
+	case plan.Least, plan.Greatest:
+		if dst = appendFloats(dst, t.value); t.value == 0 {
+			dst = append(binary.AppendUvarint(dst, uint64(len(t.more.zeroOf))), t.more.zeroOf...)
+		}
+	}
+	return dst
+}
+
+// Join adds a tally that Append encoded.
+func (t *Tally) Join(r *varint.Reader) {
+	kind, count := plan.AggregateKind(r.Below(int(plan.AggregateKinds))), int64(r.Uint())
+	if count <= 0 || count > math.MaxInt32 || t.count > 0 && kind != t.kind {
+		r.Fail()
+		return
+	}
+	switch t.kind = kind; kind {
+	case plan.Total, plan.Average:
+		t.value, t.rest = kahansum.Inc(readFloat(r), t.value, t.rest)
+		if t.rest += readFloat(r); kind == plan.Average {
+			t.scaled += readFloat(r)
+		}
+	case plan.Variance, plan.Deviation:
+		t.spread(count, readFloat(r), readFloat(r))
+	case plan.Quantile:
+		more := t.rare()
+		for i := int64(0); i < count && !r.Bad; i++ {
+			more.samples = append(more.samples, readFloat(r))
+		}
+	case plan.Least, plan.Greatest:
+		var meter []byte
+		extreme := readFloat(r)
+		if extreme == 0 {
+			meter = r.Bytes()
+		}
+		t.challenge(extreme, meter)
+	}
+	t.count += count
+}
+
+// Result returns the aggregate of a tally that is not empty. The rank is that of a quantile.
+func (t *Tally) Result(rank float64) float64 {
+	count := float64(t.count)
+	switch t.kind {
+	case plan.Total:
+		return t.value + t.rest
+	case plan.Average:
+		if sum := t.value + t.rest; !math.IsInf(sum, 0) && !math.IsNaN(sum) {
+			return sum / count
+		}
+		return t.scaled / count / meanScale
+	case plan.Size:
+		return count
+	case plan.Exists:
+		return 1
+	case plan.Variance:
+		return t.rest / count
+	case plan.Deviation:
+		return math.Sqrt(t.rest / count)
+	case plan.Quantile:
+		return quantile(t.more.samples, rank)
+	}
+	return t.value
+}
+
+// quantile interpolates between the two samples nearest to a rank. NaN counts as the least.
+func quantile(samples []float64, rank float64) float64 {
+	slices.Sort(samples)
+	whole, fraction := math.Modf(rank * float64(len(samples)-1))
+	below := samples[int(whole)]
+	if fraction == 0 {
+		return below
+	}
+	return below*(1-fraction) + samples[int(whole)+1]*fraction
+}
