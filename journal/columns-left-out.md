@@ -28,7 +28,7 @@ So does the rule that a unit, or the name of a quantity, is the same for all met
 ## Hours at a change of the clocks
 
 Hours 1 to 25 were read by the clock, which refused two rows and stored 22 an hour late. A day's numbers now show its numbering: 25, or both the skipped hour and the next in a day of 23. A day that is cut short asks for `%N`.
-An interval may end at 02:00 by the old clock, unless the file also has 03:00 or 02:15, as one in another zone would. Hourly ends by the old clock, with the newest first, are still refused in autumn: they begin with one time twice, as a doubled row does.
+An interval may end at 02:00 by the old clock, unless the file also has 03:00 or 02:15, as one in another zone would.
 
 ## Parquet
 
