@@ -4,6 +4,13 @@ One entry for each key decision: the problem, the options with their numbers, th
 day, and a command that comes with a commit belongs to that commit. [The manual](../docs/architecture.md) describes the present.
 [The first release's figures](first-release/README.md) are kept here too. [bugs/](bugs) has an entry for each bug of the second release: who found it, its cause, its fix and its test.
 
+## Overload, scale and cost
+
+| Entry | Question |
+|---|---|
+| [where-the-time-goes](where-the-time-goes.md) | Where does the main job's time go at full size, on separate machines? |
+| [relays](relays.md) | How do 60 routers call every leader without filling its core with messages? |
+
 ## Losses, by their cause
 
 | Entry | Question |

@@ -4,3 +4,55 @@
 
 The main job is 40 million meters with serial-number ids, through 60 routers, in a heatwave. On one machine a packet costs next to nothing, all cores are alike, and none is stolen.
 So only separate machines can show how a write's wait divides among routers, stores, disks and the network, and which machines make its tail. The smallest cluster that has the job's 60 routers is `tools/scale/main.plan`, with 100 hosts.
+
+`sample.py` reads each host's counters and its node's histograms every 10 s, and `timetable.py` makes the tables. *Sending* is the kernel's time and the tunnel's; about 4.5 points of it are there when idle, and the kernel's part of disk writes is in it too.
+Each server has one core. The late window is 3 minutes and the hot retention 4, so sealing and going cold cost more than at the defaults. These are single runs.
+
+## Before this round's work on speed
+
+The code is `dda1c87a` without the two commits before it, which is `5dc1f295` and the histograms. There are 30 stores and 60 routers.
+
+**With collectors' traffic it collapsed within a minute, before any heatwave.** Of 2.7 million points a second, 2.1 were stored at first and 0.7 from the 70th second, so the run was stopped. Its generators were full by then too, with retries. With requests of 5,000 points it ran to the end, and its audit was clean. From second 416 on, its cold store's disk of 8 GiB was full, so the stores kept trying their uploads.
+
+| Large requests | Measured | The limit | How the limit was counted |
+|---|--:|--:|---|
+| The whole job, which is 600 s of readings | 621 s | 600 s | The fleet's own pace |
+| Cores in use in the heatwave, less stolen time | 33 | 3.6 | 4 M points/s, each 347 ns of work and 113 bytes in or out at 4.8 ns |
+| A write's wait when calm: half; 99% | 145; 530 ms, in the middle window | 8 ms | Three round trips of 2 ms, a sync, and 2 ms of work |
+| The same in the heatwave | 500; 1,900 ms | 8 ms | |
+| The same after one store was killed | 25; 34 s | | |
+| One meter's read: half; 99% | 43 ms; 129 s | 6 ms | Three round trips. It took 13 ms on the idle cluster |
+
+A stream has no phase that ends. What does end is each request, which waits for the last of 30 groups. So these are the times by which half, 90% and all but 1% of the calls to groups had finished.
+
+| Phase, ms | Half | 90% | 99% | Within the store: half; 99% | A sync: half; 99% |
+|---|--:|--:|--:|--:|--:|
+| Collectors, seconds 10 to 40 | 67 | 270 | 749 | 48; 646 | 1.4; 38 |
+| Large requests, calm | 29 | 66 | 176 | 22; 140 | 0.3; 13 |
+| Large requests, heatwave | 56 | 233 | 785 | 39; 634 | 0.4; 30 |
+
+| % of the time, without the busiest tenth of the hosts | Computing | Sending | On disk | Stolen | Waiting | Messages/s |
+|---|--:|--:|--:|--:|--:|--:|
+| Stores: collectors | 20 | 40 | 1.7 | 8 | 31 | 2,584 |
+| Stores: large requests, calm | 16 | 32 | 1.8 | 7 | 43 | 1,478 |
+| Stores: large requests, heatwave | 23 | 36 | 1.3 | 12 | 28 | 1,640 |
+| Routers: collectors | 12 | 31 | 0 | 5 | 53 | 1,189 |
+| Routers: large requests, heatwave | 7 | 17 | 0 | 6 | 71 | 665 |
+| Control | 4 | 10 | 0.2 | 5 | 81 | 271 |
+
+A store that waits is waiting for the next beat's calls, and a router for the stores. Four fifths of a call's time are spent within the store, and little of that on its disk.
+
+**Machines spend twice as long sending as computing.** The two runs fit 0.107 ms for a message and 4.8 ns for a byte. With collectors, a store got 1,030 calls a second of 87 points each.
+With large requests it sent 121 bytes for each point that it led. The log is about 35 of those, and the rest are copies of files.
+
+**Why the last were last:**
+
+| Cause | Evidence |
+|---|---|
+| A slower machine | Two stores lost half of their time to their hosts, for minutes. Their answers took 500 to 970 ms at the 99th percentile, against 115 to 240 for the middle store |
+| Waiting for others | Stores that were 37% idle were as slow. A leader waits 0.1 to 0.2 s before it goes on without a member, and that happened 1,449 times, since the same hosts came back in sync again and again |
+| A convoy | In traces of two slow stores, calls waited up to 350 ms for a replica's lock, whose holder was queued behind 60 readers of connections |
+| More work | A flush was a quarter of a store's own time, and comes in bursts. A store that took over a second group had 3,300 messages a second |
+| The reactions | Leaders gave way 145 times, to stores that were as full. One killed store then cost the cluster a fifth of its throughput for 100 s |
+
+So there are three things to do, in the order of their size: send fewer messages and bytes, keep slow hosts off the path of a write, and stop reacting to delay.

@@ -4,69 +4,79 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
-var large = flag.Bool("large", false, "also run the scenarios that need some 70 processes")
+var large = flag.Bool("large", false, "also run the scenarios that need some 20 processes")
 
-// A router relays only once a request touches 64 groups, and each group needs a store.
-func TestRelayedRequestsOfEveryShapeAreStoredWhole(t *testing.T) {
+// The cluster has certificates, since a relay passes on what only a store may say.
+func TestRelayedWritesOutliveTheirRelays(t *testing.T) {
 	if !*large {
-		t.Skip("it starts 68 stores; ask for it with -large")
+		t.Skip("it starts 16 routers; ask for it with -large")
 	}
 	var meters []string
-	for i := range 1000 {
+	for i := range 100 {
 		meters = append(meters, fmt.Sprintf("%03d", i))
 	}
 	sample := filepath.Join(t.TempDir(), "meters")
 	if err := os.WriteFile(sample, []byte(strings.Join(meters, "\n")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	r := start(t, local.Config{Stores: 68, Routers: 3}, "--sample-meters", sample, "--partitions", "144")
+	r := start(t, local.Config{Stores: 9, Routers: 16, Secure: true}, "--sample-meters", sample, "--partitions", "36")
 	r.awaitStates("up")
-	scattered := func() (keys []key) {
-		now := time.Now().UnixNano()
-		for _, meter := range meters {
-			keys = append(keys, key{meter, now})
+	config := r.ClientConfig()
+	config.URLs, config.RetryFor = []string{r.Process("r1").URL()}, -1
+	sender, err := client.New(config)
+	r.must(err)
+	defer sender.Close()
+
+	// No request may fail, whatever becomes of its relays.
+	send := func(length time.Duration) {
+		var requests sync.WaitGroup
+		for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+			keys, now := make([]key, len(meters)), time.Now().UnixNano()
+			for i, meter := range meters {
+				keys[i] = key{meter, now}
+			}
+			requests.Go(func() {
+				if err := r.send(sender, keys); err != nil {
+					t.Error(err)
+				}
+			})
 		}
-		return keys
+		requests.Wait()
 	}
-	sender := r.via("r1")
-	// One line with a short id and a round time fills a parcel with few bytes, and other points follow in the next.
-	// The meters are in different groups, so that some have another router for their relay.
-	for _, meter := range []string{"1", "2", "3", "4", "5", "6"} {
-		repeated := key{meter, time.Now().Truncate(time.Millisecond).UnixNano()}
-		others := scattered()
-		keys := slices.Concat(others[960:], slices.Repeat([]key{repeated}, 140_000), others[:960])
-		for i := range int64(100) {
-			keys = append(keys, key{meter, repeated.time + 1 + i})
-		}
-		r.must(r.send(sender, keys))
+	send(2 * time.Second)
+	relays := slices.DeleteFunc(r.Processes(), func(p *local.Process) bool { return p.Name[0] != 'r' || !r.hasRelayed(p) })
+	if len(relays) < 2 {
+		t.Fatalf("%d routers have relayed", len(relays))
 	}
-	if !r.hasCalledGroups("r2") || !r.hasCalledGroups("r3") {
-		t.Error("the other routers relayed nothing")
-	}
-	r.Process("r2").Pause()
-	r.Process("r3").Kill()
-	r.must(r.send(sender, scattered()))
+	var load sync.WaitGroup
+	load.Go(func() { send(2 * time.Second) })
+	time.Sleep(500 * time.Millisecond)
+	relays[0].Pause()
+	time.Sleep(500 * time.Millisecond)
+	relays[1].Kill()
+	load.Wait()
 	r.api = sender
 	r.checkReadings()
 }
 
-func (r *rig) hasCalledGroups(router string) bool {
-	response, err := http.Get(r.Process(router).URL() + "/metrics")
+func (r *rig) hasRelayed(router *local.Process) bool {
+	page, err := r.api.Node(router.HTTP).Get(r.Context(), "/metrics")
 	r.must(err)
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
+	defer page.Close()
+	text, err := io.ReadAll(page)
 	r.must(err)
-	return regexp.MustCompile(`(?m)^wattshed_group_calls_total [1-9]`).Match(text)
+	return regexp.MustCompile(`(?m)^wattshed_relayed_calls_total [1-9]`).Match(text)
 }

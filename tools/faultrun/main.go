@@ -49,7 +49,7 @@ func parse(args []string) (o options) {
 	flags.DurationVar(&o.Duration, "for", 3*time.Minute, "how long the load runs")
 	flags.Uint64Var(&o.Load.Seed, "seed", 1, "seed of the load and the faults")
 	flags.IntVar(&o.Load.Feeders, "feeders", 10, "collectors, of 20 meters each")
-	flags.IntVar(&o.Load.Spread, "spread", 0, "partitions to begin with, over which some requests scatter; with 68 stores, 300 bring in the relays")
+	flags.IntVar(&o.Load.Spread, "spread", 0, "partitions to begin with, over which some requests scatter")
 	flags.DurationVar(&s.Lead, "lead", shortSettings.Lead, "the cluster's setting")
 	flags.DurationVar(&s.LateWindow, "late-window", shortSettings.LateWindow, "the cluster's setting")
 	flags.DurationVar(&s.MaxFuture, "max-future", shortSettings.MaxFuture, "the cluster's setting")

@@ -16,7 +16,6 @@ ROLES = {"c": "Control", "s": "Stores", "r": "Routers"}
 WAITS = {
     "A call to a group, at the caller": 'call_duration_seconds_bucket{call="write"',
     "The same, within the store": 'answer_duration_seconds_bucket{call="write"',
-    "A call to a relay": 'call_duration_seconds_bucket{call="relay"',
     "A sync": "sync_duration_seconds_bucket{",
     "A page of a query, at the caller": 'call_duration_seconds_bucket{call="query"',
     "The same page, within the store": 'answer_duration_seconds_bucket{call="query"',

@@ -46,6 +46,8 @@ const (
 	FormatNamedUploads Format = 5
 	// FormatPlans has reads in which stores test patterns, give each row its labels, and evaluate windows.
 	FormatPlans Format = 5
+	// FormatRelays has the frames in which relays carry whole calls.
+	FormatRelays Format = 5
 )
 
 // NewestFormat is the highest format that this program supports.

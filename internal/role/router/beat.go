@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -14,6 +15,7 @@ const callsPerBeat, longestRound = 56, 4
 // parcels and refuse the overdue ones, so no request needs a timer.
 func (r *Router) keepTime() {
 	sleep, beat, calls := r.rt.NewSignal(), r.agent.Beat(), r.calls.Load()
+	var round [longestRound]int // the lanes that waited in each of the last beats
 	for turn := 0; ; {
 		number := beat.Number()
 		for beat.Number() == number {
@@ -30,8 +32,8 @@ func (r *Router) keepTime() {
 			a.done(a.result)
 		}
 		step := next.step
-		if !r.fewLanes() || r.relays.inUse(r.rt.Elapsed()) {
-			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn, or for a relay.
+		if !r.fewLanes() {
+			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn.
 		}
 		r.step.Store(int64(step))
 		if next.stop {
@@ -42,28 +44,26 @@ func (r *Router) keepTime() {
 			beat.Strike()
 		}
 		if waiting := r.sweep(); sending {
-			turn = r.sendInTurn(turn, waiting)
+			round[beat.Number()%longestRound] = waiting
+			turn = r.sendInTurn(turn, slices.Max(round[:]))
 		}
 	}
 }
 
-// untilSending returns the time until the next step, the relays' phase or the beat, whichever comes first.
+// untilSending returns the time until the next step or the beat, whichever comes first.
 func (r *Router) untilSending() time.Duration {
 	beat := r.agent.Beat()
 	if until, step := r.NextSending(); step > 0 && step < rpc.BeatLength {
 		return until
 	}
-	if r.relays.inUse(r.rt.Elapsed()) {
-		return min(beat.Until(relayPhase), beat.Until(0))
-	}
 	return beat.Until(0)
 }
 
-// sendEarly lets lanes send between two beats: all of them in a step, and otherwise those to relays.
+// sendEarly lets lanes send in a step between two beats.
 func (r *Router) sendEarly() {
 	step, beat := time.Duration(r.step.Load()), r.agent.Beat().Number()
 	for _, l := range *r.lanes.Load() {
-		if l.kind == relayLane || step > 0 && step < rpc.BeatLength && l.waiting(beat) && r.takeCall() {
+		if step > 0 && step < rpc.BeatLength && l.waiting(beat) && r.takeCall() {
 			l.release()
 		}
 	}
@@ -81,7 +81,7 @@ func (r *Router) fewLanes() bool { return r.liveLanes.Load() <= callsPerBeat }
 
 // sweep has every lane refuse its overdue parcels, and returns how many lanes have parcels to send.
 func (r *Router) sweep() (waiting int) {
-	now, lanes, used, late := r.rt.Elapsed(), *r.lanes.Load(), 0, 0
+	now, lanes, used := r.rt.Elapsed(), *r.lanes.Load(), 0
 	beat := r.agent.Beat().Number()
 	for _, l := range lanes {
 		if l.sweep(now) {
@@ -89,13 +89,9 @@ func (r *Router) sweep() (waiting int) {
 		}
 		if l.waiting(beat) {
 			waiting++
-			if l.kind == lateLane {
-				late++
-			}
 		}
 	}
 	r.used.Store(int64(used))
-	r.relays.noteBeat(waiting-late, int(r.liveLanes.Load()), now)
 	return waiting
 }
 
@@ -104,6 +100,9 @@ func (r *Router) sweep() (waiting int) {
 func (r *Router) sendInTurn(turn, waiting int) (next int) {
 	lanes, beat := *r.lanes.Load(), r.agent.Beat().Number()
 	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
+	if r.agent.HasRelays() { // Their calls share messages.
+		spare = max(spare, waiting)
+	}
 	for i := 0; i < len(lanes) && spare > 0; i++ {
 		if l := lanes[(turn+i)%len(lanes)]; l.waiting(beat) {
 			l.release()

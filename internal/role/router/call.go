@@ -1,7 +1,6 @@
 package router
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -57,11 +56,7 @@ func (l *lane) dispatch() {
 	}
 	l.router.calls.Add(1)
 	reply, err := l.send(c.deadline-c.start, c.body())
-	if errors.Is(err, errBypassed) || errors.Is(err, errRelayFailed) {
-		l.bypass(c, errors.Is(err, errRelayFailed))
-	} else {
-		l.conclude(c, reply, err)
-	}
+	l.conclude(c, reply, err)
 }
 
 // conclude passes the outcome of a call on to its requests.

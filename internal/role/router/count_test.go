@@ -35,23 +35,21 @@ func TestEveryLineOfAnExtremeRequestIsStored(t *testing.T) {
 			return body.String(), 200 * 100
 		},
 	} {
-		for _, relaying := range []bool{false, true} {
-			simulate(t, 1, func(r *rig) {
-				c := r.newCrowd(2, 200, relaying)
-				body, distinct := shape(r.Now())
-				var scattered []string
-				for i := range 200 {
-					scattered = append(scattered, line(fmt.Sprintf("%03d/", i), r.Now(), 1))
+		simulate(t, 1, func(r *rig) {
+			c := r.newCrowd(2, 200)
+			body, distinct := shape(r.Now())
+			var scattered []string
+			for i := range 200 {
+				scattered = append(scattered, line(fmt.Sprintf("%03d/", i), r.Now(), 1))
+			}
+			body = strings.Join(scattered[:5], "") + body + strings.Join(scattered[5:], "")
+			for _, router := range c.routers {
+				result := router.Write([]byte(body), time.Nanosecond)
+				if result.Accepted != strings.Count(body, "\n") || c.cluster.Stored() != 200+distinct {
+					t.Errorf("%s: %d points are stored after %.200v", name, c.cluster.Stored(), fmt.Sprint(result))
 				}
-				body = strings.Join(scattered[:5], "") + body + strings.Join(scattered[5:], "")
-				for _, router := range c.routers {
-					result := router.Write([]byte(body), time.Nanosecond)
-					if result.Accepted != strings.Count(body, "\n") || c.cluster.Stored() != 200+distinct {
-						t.Errorf("%s, relaying %v: %d points are stored after %.200v", name, relaying, c.cluster.Stored(), fmt.Sprint(result))
-					}
-				}
-			})
-		}
+			}
+		})
 	}
 }
 

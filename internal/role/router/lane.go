@@ -36,7 +36,7 @@ var (
 	stalled  = &failure{point.Unavailable, "the replicas were too slow with earlier points for this one to be sent"}
 )
 
-// A lane holds the parcels for a replica group, or for a relay that stands for several, and sends them as its
+// A lane holds the parcels for a replica group, and sends them as its
 // credit allows. Only the router's task makes it refuse, once in each beat.
 type lane struct {
 	router *Router
@@ -64,13 +64,12 @@ type lane struct {
 	resumedAt      time.Duration // the first answer after the last silence
 }
 
-// A laneKind says what a lane carries: a group's live points, its late ones, or live points for a relay.
+// A laneKind says what a lane carries: a group's live points, or its late ones.
 type laneKind uint8
 
 const (
 	liveLane laneKind = iota
 	lateLane
-	relayLane
 )
 
 // A queue is the parcels of one priority that wait to be sent.
@@ -110,7 +109,7 @@ func (l *lane) offer(p *parcel, now time.Duration) {
 		q, l.usedAt = &l.live, now
 	}
 	p.queued, q.parcels, q.points = now, append(q.parcels, p), q.points+len(p.lines)
-	eager := l.router.atOnce() && !p.request.relayed && !l.starting && len(l.calls) < eagerCalls
+	eager := l.router.atOnce() && !l.starting && len(l.calls) < eagerCalls
 	if q.points >= fullLane || eager && l.router.takeCall() {
 		l.start()
 	}

@@ -109,13 +109,6 @@ func (p *parcel) fail(failed *failure) *request {
 	return p.disown(failed)
 }
 
-// absorb moves the points of other, which is not sealed, to the end of p.
-func (p *parcel) absorb(other *parcel) {
-	batch.Record(other.records).OpenParcel()
-	p.add(other.records, other.lines...)
-	other.recycle()
-}
-
 // recycle ends the life of a parcel, and returns the one that follows it.
 func (p *parcel) recycle() *parcel {
 	next := p.next

@@ -20,7 +20,6 @@ type request struct {
 
 	// These belong to whoever places the points.
 	unit    time.Duration
-	relayed bool              // its points were placed before, and go straight to their groups
 	points  int               // lines that are neither blank nor comments
 	unsure  heldPoints        // points that wait for a newer view
 	readBy  *cluster.Series   // the settings by which the lines were parsed
@@ -89,14 +88,12 @@ func (q *request) release() {
 	}
 	r, done, result := q.router, q.done, q.refusals.result(q.points, q.accepted)
 	result.Unconfirmed = q.ruledBy
-	if !q.relayed {
-		r.senders.answered(q.sender, q.live, q.spare, r.rt.Elapsed())
-		r.accepted.Add(int64(result.Accepted))
-		for _, refusal := range result.Refused {
-			r.refused[refusal.Reason].Add(int64(len(refusal.Lines)))
-		}
+	r.senders.answered(q.sender, q.live, q.spare, r.rt.Elapsed())
+	r.accepted.Add(int64(result.Accepted))
+	for _, refusal := range result.Refused {
+		r.refused[refusal.Reason].Add(int64(len(refusal.Lines)))
 	}
-	mayWait := !q.relayed && q.deadline-r.rt.Elapsed() > longStep
+	mayWait := q.deadline-r.rt.Elapsed() > longStep
 	*q = request{}
 	requests.Put(q)
 	if r.rhythm.leave(answer{done, result}, mayWait) {

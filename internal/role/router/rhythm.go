@@ -103,8 +103,7 @@ func (h *rhythm) arrive() (start bool) {
 	return start
 }
 
-// meet counts a request of some size, and how long its connection has been idle, which is negative if it is new. A request that
-// another router passes on does not count, since it follows that router's step.
+// meet counts a request of some size, and how long its connection has been idle, which is negative if it is new.
 func (h *rhythm) meet(sender uint64, bytes int, idle time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

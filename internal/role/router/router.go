@@ -49,6 +49,8 @@ type Agent interface {
 	Claim(name string) (string, error)
 	// Beat returns the node's copy of the cluster's beat.
 	Beat() *rpc.Beat
+	// HasRelays reports whether the calls of a beat share messages.
+	HasRelays() bool
 }
 
 // Router takes writes. It runs tasks only while it has points to send, so it needs no closing.
@@ -61,7 +63,6 @@ type Router struct {
 	cores   int
 	rhythm  rhythm
 	senders senders
-	relays  relays
 	series  seriesState
 
 	layout     atomic.Pointer[layout]
@@ -123,7 +124,7 @@ type Stats struct {
 	Refused      [point.Outcomes]int64   // lines, by reason
 	Invalid      [lineproto.Faults]int64 // lines, by fault
 	ShedRequests int64                   // requests refused whole, whose lines were not counted
-	Calls        int64                   // to groups and relays
+	Calls        int64                   // to groups
 	HeldBytes    int64                   // of points that have no outcome yet
 }
 

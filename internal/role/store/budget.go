@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -115,15 +116,15 @@ func (s *Store) describeBudget(report *cluster.Report) {
 
 // offer proposes a write, less the points of the meters that there is no room for, and those that are known to meet damage.
 func (s *Store) offer(w *write, view *cluster.View) {
-	c := w.whole()
+	c, relay := w.whole(), w.request.Carrier()
 	if w.request.OnBeat() {
-		c.pace = s.pacer.count(s.rt.Elapsed(), c.from, s.agent.Beat().Number())
-		c.hold = s.agent.Beat().PassOnDelay(c.pace > 1)
+		c.pace = s.pacer.count(s.rt.Elapsed(), cmp.Or(relay, c.from), s.agent.Beat().Number())
+		c.hold = s.agent.Beat().PassOnDelay(c.pace > 1 || relay != "")
 	} else if s.pacer.isCrowded(s.rt.Elapsed()) {
 		// Of many routers some are always off the beat, and each of their calls would be an entry.
 		c.hold = s.agent.Beat().PassOnDelay(true)
 	}
-	if c.pace > 1 {
+	if c.pace > 1 || relay != "" {
 		w.replica.ShareRounds()
 	}
 	var refused []int

@@ -67,6 +67,9 @@ func (b *Beat) Strike() {
 	extend(&b.heard, now)
 }
 
+// IsStriking reports whether this node is sending writes on the present beat.
+func (b *Beat) IsStriking() bool { return int64(b.now()) < b.struck.Load() }
+
 // extend raises end to the end of the beat that contains moment.
 func extend(end *atomic.Int64, moment time.Duration) {
 	if next := int64(moment - moment%BeatLength + BeatLength); next > end.Load() {

@@ -18,7 +18,6 @@ type Endpoint struct {
 	net        Network
 	beat       *Beat
 	handlers   [1 << 8]atomic.Pointer[func(*Request)]
-	onBroken   atomic.Pointer[func(peer string)]
 	cluster    atomic.Uint64
 	called     atomic.Uint64
 	checkOrder func(*Request, string) error
@@ -27,12 +26,14 @@ type Endpoint struct {
 	mu       sync.Mutex
 	lastCall uint64
 	pending  map[uint64]*call
+	onBroken []func(peer string)
 }
 
 // call is a Question that waits for its Answer. Whoever takes it out of pending sets its outcome.
 type call struct {
 	peer     string
 	kind     Kind
+	carried  bool
 	answered sched.Signal
 	body     []byte
 	err      error
@@ -107,14 +108,21 @@ func (e *Endpoint) Handle(kind Kind, handler func(*Request)) {
 	e.handlers[kind].Store(&handler)
 }
 
-// OnBroken sets a function that is called when a peer's main connection, as opposed to its bulk one, ends or cannot be
+// OnBroken adds a function that is called when a peer's main connection, as opposed to its bulk one, ends or cannot be
 // made. Like a handler, it must not block.
-func (e *Endpoint) OnBroken(notice func(peer string)) { e.onBroken.Store(&notice) }
+func (e *Endpoint) OnBroken(notice func(peer string)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.onBroken = append(e.onBroken, notice)
+}
 
 // Send sends a one-way message. It never blocks, and drops the message if the peer's queue is full. The parts
 // of the body must never change afterwards.
-func (e *Endpoint) Send(addr string, kind Kind, body ...[]byte) {
-	_ = e.send(addr, Header{Kind: kind, Role: Message}, body)
+func (e *Endpoint) Send(addr string, kind Kind, body ...[]byte) { _ = e.TrySend(addr, kind, body...) }
+
+// TrySend is Send, and says if it has dropped the message.
+func (e *Endpoint) TrySend(addr string, kind Kind, body ...[]byte) error {
+	return e.send(addr, Header{Kind: kind, Role: Message}, body)
 }
 
 // Call sends a request and waits for the reply. Every error is an *Error. The caller may reuse the body once Call has
@@ -129,8 +137,16 @@ type Review func(waited time.Duration) time.Duration
 
 // CallWhile is Call with a review, which may be nil. A call that is withdrawn fails as Unavailable, like one that times out.
 func (e *Endpoint) CallWhile(addr string, kind Kind, timeout time.Duration, review Review, body ...[]byte) ([]byte, error) {
-	c := &call{peer: addr, kind: kind, answered: e.rt.NewSignal()}
-	if times := e.times[kind]; times != nil {
+	return e.call(&call{peer: addr, kind: kind}, timeout, review, func(id uint64) {
+		if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
+			e.finish(id, nil, nil, &Error{CodeOf(err), err.Error()})
+		}
+	})
+}
+
+func (e *Endpoint) call(c *call, timeout time.Duration, review Review, send func(id uint64)) ([]byte, error) {
+	c.answered = e.rt.NewSignal()
+	if times := e.times[c.kind]; times != nil {
 		defer func(began time.Duration) { times.Asked.Add(e.rt.Elapsed() - began) }(e.rt.Elapsed())
 	}
 	e.mu.Lock()
@@ -139,11 +155,9 @@ func (e *Endpoint) CallWhile(addr string, kind Kind, timeout time.Duration, revi
 	e.pending[id] = c
 	e.mu.Unlock()
 
-	if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
-		e.finish(id, nil, nil, &Error{CodeOf(err), err.Error()})
-	}
+	send(id)
 	if waited, ended := e.await(c, timeout, review); !ended {
-		e.finish(id, nil, nil, Errorf(Unavailable, "%s did not answer within %v", addr, min(waited, timeout).Round(time.Millisecond)))
+		e.finish(id, nil, nil, Errorf(Unavailable, "%s did not answer within %v", c.peer, min(waited, timeout).Round(time.Millisecond)))
 	}
 	return c.body, c.err
 }
@@ -204,24 +218,30 @@ func (r *receiver) Receive(from string, header Header, body []byte) {
 	e.beat.follow(header)
 	switch {
 	case header.Role != Answer:
-		request := &Request{From: from, Body: body, endpoint: e, header: header}
-		if e.times[header.Kind] != nil {
-			request.arrived = e.rt.Elapsed()
-		}
-		if err := e.refusal(header); err != nil {
-			request.Reply(nil, err)
-		} else if handler := e.handlers[header.Kind].Load(); handler != nil {
-			if header.Kind.seeksLeader() && from != e.Addr() {
-				e.called.Add(1)
-			}
-			(*handler)(request)
-		} else {
-			request.Reply(nil, Errorf(Unavailable, "%s is not ready for this request", e.Addr()))
-		}
+		e.deliver(&Request{From: from, Body: body, header: header})
 	case header.Code != 0:
 		e.finish(header.Call, header.Sender, nil, &Error{header.Code, string(body)})
 	default:
 		e.finish(header.Call, header.Sender, body, nil)
+	}
+}
+
+// deliver hands a request to its handler, or refuses it.
+func (e *Endpoint) deliver(request *Request) {
+	kind := request.header.Kind
+	request.endpoint = e
+	if e.times[kind] != nil {
+		request.arrived = e.rt.Elapsed()
+	}
+	if err := e.refusal(request.header); err != nil {
+		request.Reply(nil, err)
+	} else if handler := e.handlers[kind].Load(); handler != nil {
+		if kind.seeksLeader() && request.From != e.Addr() {
+			e.called.Add(1)
+		}
+		(*handler)(request)
+	} else {
+		request.Reply(nil, Errorf(Unavailable, "%s is not ready for this request", e.Addr()))
 	}
 }
 
@@ -230,17 +250,18 @@ func (r *receiver) Broken(peer string, bulk bool, cause error) {
 	var lost []uint64
 	e.mu.Lock()
 	for id, c := range e.pending {
-		if c.peer == peer && c.kind.Bulk() == bulk {
+		if c.peer == peer && c.kind.Bulk() == bulk && !c.carried {
 			lost = append(lost, id)
 		}
 	}
+	notices := e.onBroken
 	e.mu.Unlock()
 	slices.Sort(lost)
 	for _, id := range lost {
 		e.finish(id, nil, nil, Errorf(Unavailable, "no connection to %s: %v", peer, cause))
 	}
-	if notice := e.onBroken.Load(); notice != nil && !bulk {
-		(*notice)(peer)
+	for i := 0; i < len(notices) && !bulk; i++ {
+		notices[i](peer)
 	}
 }
 
@@ -253,6 +274,9 @@ type Request struct {
 	endpoint *Endpoint
 	header   Header
 	arrived  time.Duration // only for one of the TimedKinds
+	// A carried request has these.
+	carrier string
+	reply   func(Code, []byte)
 }
 
 // Kind returns what the request is.
@@ -276,7 +300,9 @@ func (r *Request) Reply(body []byte, err error) {
 	} else if err != nil {
 		body = []byte(err.Error())
 	}
-	if dropped := r.endpoint.send(r.From, header, [][]byte{body}); dropped != nil && err == nil {
+	if r.reply != nil {
+		r.reply(header.Code, body)
+	} else if dropped := r.endpoint.send(r.From, header, [][]byte{body}); dropped != nil && err == nil {
 		// A reply that is too large for the queue becomes a short error, which spares the caller its timeout.
 		// The request took effect, so the code must not say that it was refused.
 		r.Reply(nil, Errorf(Unavailable, "the reply was dropped: %v", dropped))

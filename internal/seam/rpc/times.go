@@ -9,7 +9,7 @@ type CallTimes struct {
 }
 
 // TimedKinds names the calls that a client waits for.
-var TimedKinds = map[Kind]string{KindWrite: "write", KindRelay: "relay", KindQuery: "query"}
+var TimedKinds = map[Kind]string{KindWrite: "write", KindQuery: "query"}
 
 // Times returns the durations of one of the TimedKinds, and nil for any other kind.
 func (e *Endpoint) Times(kind Kind) *CallTimes { return e.times[kind] }

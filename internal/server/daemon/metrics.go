@@ -57,6 +57,7 @@ func nodeMetrics(m metrics, n *node.Node) {
 	m.counter("peer_received_messages", "Messages received from other nodes.", traffic.MessagesReceived)
 	m.counter("peer_sent_bytes", "Bytes sent to other nodes.", traffic.BytesSent)
 	m.counter("peer_received_bytes", "Bytes received from other nodes.", traffic.BytesReceived)
+	m.counter("relayed_calls", "Writes that this node has passed on for other routers.", n.Agent.Relayed())
 	timeMetrics(m, n.Agent.Endpoint)
 	view, now := n.Agent.View(), n.Agent.Runtime.Now()
 	if !view.Formed() {

@@ -8,12 +8,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/timing"
 )
 
-// durations leaves out a histogram that is empty, since each role makes only some of the calls.
 func (m metrics) durations(name, help string, h *timing.Histogram, labels prometheus.Labels) {
-	if count, total, within := h.Read(); count > 0 {
-		described := prometheus.NewDesc("wattshed_"+name+"_duration_seconds", help, nil, labels)
-		m <- prometheus.MustNewConstHistogram(described, count, total.Seconds(), within)
-	}
+	count, total, within := h.Read()
+	described := prometheus.NewDesc("wattshed_"+name+"_duration_seconds", help, nil, labels)
+	m <- prometheus.MustNewConstHistogram(described, count, total.Seconds(), within)
 }
 
 // timeMetrics shows where a request waits: in a call, in the node that answers it, or for that node's disk.

@@ -167,7 +167,6 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	}
 	if slices.Contains(roles, cluster.Router) {
 		writer := router.New(n.Agent.Runtime, n.Agent, cores)
-		writer.JoinRelays(n.Agent.Endpoint)
 		n.ReportOn(writer)
 		writer.CutOffFor = n.Probe.CutOffFor
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })

@@ -16,7 +16,10 @@ var requestBugs = []bug{
 	{"the feed looks only at the timestamps in its range", ordinary, []edit{
 		{"role/query/changes.go", "return point.Span{To: x.To}", "return point.Span{From: x.From, To: x.To}"},
 	}},
-	{"a relayed chain loses its later parcels", relayed, []edit{forgetLaterParcels}},
+	{"a store takes each relayed call for the frame's first", relayed, []edit{
+		{"replication/relay/relays.go", "r.serve(frame, it)", "it.body = own[0].body\nr.serve(frame, it)"},
+	}},
+	{"a chain loses its later parcels", relayed, []edit{forgetLaterParcels}},
 	{"what is not refused counts as accepted", relayed, []edit{
 		forgetLaterParcels, {"role/router/result.go", "if counted != points {", "if false {"},
 	}},
@@ -31,4 +34,4 @@ var requestBugs = []bug{
 	}},
 }
 
-var forgetLaterParcels = edit{"role/router/relay.go", "|| c.first.next != nil ", ""}
+var forgetLaterParcels = edit{"role/router/pass.go", "part = part.next {", "part = part.next {\npart.next = nil"}

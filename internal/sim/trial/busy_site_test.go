@@ -75,7 +75,7 @@ func newBusySite(w *sim.World, plan busyPlan, log io.Writer) *busySite {
 		h.machine.StartCensus()
 		if core := h.machine.Core; core != nil {
 			draw := b.Random.Float64() // Most hosts lose little, and a few lose much.
-			core.Costs, core.Stolen = b.costs(), plan.stolen*(0.25+0.75*draw*draw)
+			core.Costs, core.Stolen = b.costs(h), plan.stolen*(0.25+0.75*draw*draw)
 		}
 	}
 	b.startLoad()
@@ -100,7 +100,7 @@ func (b *busySite) addNodes() {
 }
 
 // costs follows runs on separate one-core machines, where a point of 10 bytes took about 1.2 µs over its three stores.
-func (b *busySite) costs() sim.Costs {
+func (b *busySite) costs(h *host) sim.Costs {
 	// These are in nanoseconds for each byte of points.
 	const toLead, toFollow, toCarry, toFile = 37, 17, 8, 1
 	const headBytes = 100 // of a frame, which are no points
@@ -108,11 +108,12 @@ func (b *busySite) costs() sim.Costs {
 	return sim.Costs{
 		Packet: b.packet, Wakeup: 5 * time.Microsecond,
 		Frame: func(kind rpc.Kind, size int, sending bool) (own, kernel time.Duration) {
-			switch hasPoints := kind == rpc.KindWrite || kind == rpc.KindRaft || kind == rpc.KindRelay || kind == rpc.KindFile; {
+			switch hasPoints := kind == rpc.KindWrite || kind == rpc.KindRaft || kind == rpc.KindRelayed || kind == rpc.KindFile; {
 			case !hasPoints:
 				return 0, time.Duration(toCarry * size)
 			case sending || kind == rpc.KindFile:
-			case kind == rpc.KindWrite:
+			case kind == rpc.KindRelayed && !h.Has(cluster.Store):
+			case kind == rpc.KindWrite || kind == rpc.KindRelayed:
 				own = time.Duration(toLead * weighed(size))
 			default:
 				own = time.Duration(toFollow * weighed(size))

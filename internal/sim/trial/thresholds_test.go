@@ -24,7 +24,7 @@ var smallThresholds = []edit{
 	{"storage/wal/outline.go", "outlineGain = 16 << 20, 16", "outlineGain = 0, 0"},
 	{"role/store/replays.go", "minReplayPoints = 4", "minReplayPoints = 1"},
 	{"role/store/gather.go", "maxGatheredBytes = 512 << 10", "maxGatheredBytes = 1 << 9"},
-	{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"},
+	{"replication/relay/roster.go", "crowdedGroups = 16, 64", "crowdedGroups = 2, 2"},
 	{"role/router/parcel.go", "parcelLimit = 1 << 20", "parcelLimit = 1 << 10"},
 	{"role/router/rhythm.go", "busyCalls = 6", "busyCalls = 0"},
 	{"role/store/pace.go", "affordableCalls = 400", "affordableCalls = 2"},

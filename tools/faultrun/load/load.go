@@ -30,7 +30,7 @@ type Config struct {
 	Seed     uint64
 	// Feeders each have metersPerFeeder meters and one collector.
 	Feeders int
-	// Spread, if set, is how many partitions the meters begin in. Over 64 groups, routers relay for each other.
+	// Spread, if set, is how many partitions the meters begin in.
 	Spread int
 	// Restful leaves out the regular audits, which keep replicas from resting.
 	Restful bool

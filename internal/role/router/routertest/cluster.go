@@ -25,6 +25,8 @@ type Cluster struct {
 	Credit, Pace int
 	// CutOff keeps new views from the router unless it asks for one, and ControlDown keeps them even then.
 	CutOff, ControlDown bool
+	// Relayed says that the router's calls share messages.
+	Relayed bool
 	// ControlDelay is how long control takes to give a view.
 	ControlDelay time.Duration
 	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
@@ -96,16 +98,8 @@ func (c *Cluster) Settings() *cluster.Settings { return &c.truth.Load().Settings
 // Clock is Settings for the clock.
 func (c *Cluster) Clock() *cluster.Clock { return &c.truth.Load().Clock }
 
-// SetRouters names the cluster's routers by their addresses.
-func (c *Cluster) SetRouters(addrs ...string) {
-	view := *c.truth.Load()
-	view.Revision, view.Nodes = view.Revision+1, nil
-	for _, addr := range addrs {
-		view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Name: addr, Addr: addr, Roles: []cluster.Role{cluster.Router}}})
-	}
-	c.truth.Store(&view)
-	c.Pulse()
-}
+// HasRelays implements router.Agent.
+func (c *Cluster) HasRelays() bool { return c.Relayed }
 
 // Pledge extends the router's view by one lead from now, for the given groups alone.
 func (c *Cluster) Pledge(groups ...timeline.GroupID) {

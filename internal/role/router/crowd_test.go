@@ -1,0 +1,94 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// commitTime is how long a group takes to answer: two round trips and a sync on small machines.
+const commitTime = 4 * time.Millisecond
+
+// crowd is many routers in front of many groups, each of which has the meters that start with its number.
+type crowd struct {
+	*rig
+	groups     int
+	routers    []*Router
+	groupCalls int
+}
+
+func (r *rig) newCrowd(routers, groups int) *crowd {
+	c := &crowd{rig: r, groups: groups}
+	var cuts []string
+	for i := 1; i < groups; i++ {
+		cuts = append(cuts, fmt.Sprintf("%03d", i))
+	}
+	for i := range routers {
+		c.routers = append(c.routers, New(r.NewMachine(fmt.Sprint("r", i)).Boot(), r.cluster, 8))
+	}
+	r.cluster.Recut(groups, cuts...)
+	r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+		c.groupCalls++
+		r.Sleep(commitTime)
+		return nil
+	}
+	r.Sleep(10 * time.Second)
+	return c
+}
+
+func (c *crowd) scattered(points int) (body []byte) {
+	for range points {
+		c.serial++
+		body = fmt.Appendf(body, "r,meter=%03d/%d load=1 %d\n", c.Random.IntN(c.groups), c.serial, c.Now())
+	}
+	return body
+}
+
+// run sends requests to each of the first few routers at random moments, and returns their waits in order.
+func (c *crowd) run(routers, perSecond, points int, length time.Duration) []time.Duration {
+	waits := make([]time.Duration, routers*perSecond*int(length/time.Second))
+	_ = sched.Parallel(c.World, len(waits), len(waits), func(i int) error {
+		c.Sleep(c.Between(0, length))
+		start := c.Elapsed()
+		if result := c.routers[i%routers].Write(c.scattered(points), time.Nanosecond); result.Accepted != points {
+			c.t.Errorf("got %.300v", fmt.Sprint(result))
+		}
+		waits[i] = c.Elapsed() - start
+		return nil
+	})
+	if stored := c.cluster.Stored(); stored != c.serial {
+		c.t.Errorf("%d of %d points are stored", stored, c.serial)
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+func TestALoneRouterPacesItsCalls(t *testing.T) {
+	for _, limit := range []struct {
+		cores, calls int
+		wait         time.Duration
+	}{{1, 5500, 240 * time.Millisecond}, {4, 12_500, 160 * time.Millisecond}} {
+		simulate(t, 1, func(r *rig) {
+			c := r.newCrowd(1, 400)
+			c.routers[0].cores = limit.cores
+			if waits := c.run(1, 50, 1000, 2*time.Second); slices.Max(waits) > limit.wait || c.groupCalls > limit.calls {
+				t.Errorf("%d cores: %d calls, and waits up to %v", limit.cores, c.groupCalls, slices.Max(waits))
+			}
+		})
+	}
+}
+
+func TestLanesTakeNoTurnsWhileTheirCallsShareMessages(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		c := r.newCrowd(1, 400)
+		c.routers[0].cores, r.cluster.Relayed = 1, true
+		c.run(1, 50, 1000, time.Second)
+		if waits := c.run(1, 50, 1000, 2*time.Second); slices.Max(waits) > 55*time.Millisecond {
+			t.Errorf("a request waited %v", slices.Max(waits))
+		}
+	})
+}
