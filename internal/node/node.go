@@ -103,7 +103,7 @@ func (n *Node) startReplicas() (err error) {
 	files := disk.TakingTurns(cfg.Runtime, cfg.FS, func(name string) bool { return catalog.IsAnnex(strings.TrimPrefix(name, durable.StrayPrefix)) })
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: files, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
-		Scheduler: n.Agent.Scheduler, OpenMachine: n.openMachine, Used: cfg.Machine.Used, Mirror: n.mirror, NewestView: n.Agent.View,
+		Scheduler: n.Agent.Scheduler, OpenMachine: n.openMachine, Mirror: n.mirror, NewestView: n.Agent.View,
 		ListMembers: n.listMembers,
 		ColdWitness: &witness.Cold{Runtime: cfg.Runtime, Node: cfg.Identity.Name, View: n.Agent.View, Site: n.Agent.Site, Open: cfg.OpenBucket},
 	})

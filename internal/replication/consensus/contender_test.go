@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"one that was ready before":       {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
 		"one that has given way":          {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
 		"one that was deposed while late": {state: contender{service: service{score: deposedTicks}}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1 + firstProbation},
+		"one that has less time":          {in: leadSituation{preferred: true, ready: true, leaders: easySpare}, at: never},
 		"one that is not ready":           {in: leadSituation{preferred: true}, at: never},
 		"one that is not preferred":       {in: leadSituation{ready: true}, at: never},
 
@@ -43,8 +45,8 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"a leader that is a little slow":  {in: leadSituation{leading: true, delay: lateDelay, heirs: quick}, at: never},
 		"a leader that is late":           {in: leadSituation{leading: true, delay: 200 * ms, heirs: quick}, move: giveWay, at: lateTicks},
 		"control's leader that is late":   {in: leadSituation{leading: true, delay: 200 * ms, patient: true, heirs: quick}, at: never},
-		"one that is merely overloaded":   {in: leadSituation{leading: true, delay: 900 * ms, overloaded: true, heirs: quick}, at: never},
-		"one that stalls on top of that":  {in: leadSituation{leading: true, delay: stallAfter, overloaded: true, heirs: quick}, move: giveWay, at: urgentTicks},
+		"one that is merely overloaded":   {in: leadSituation{leading: true, delay: time.Minute, full: true, heirs: quick}, at: never},
+		"one whose disk stalls on top":    {in: leadSituation{leading: true, delay: stallAfter, full: true, diskDelay: stallAfter, heirs: quick}, move: giveWay, at: urgentTicks},
 		"one that has stalled":            {in: leadSituation{leading: true, delay: 500 * ms, patient: true, heirs: quick}, move: giveWay, at: urgentTicks},
 		"a late one whose heir is busy":   {in: leadSituation{leading: true, delay: 500 * ms, heirs: doubtful}, at: never},
 		"a stalled one with that heir":    {in: leadSituation{leading: true, delay: 700 * ms, heirs: doubtful}, move: giveWay, at: urgentTicks},
@@ -112,14 +114,14 @@ func TestWhatDelayANodeExpects(t *testing.T) {
 		"a slow disk that rests":             {[]symptoms{{lastSync: 300 * ms}}, 2700 * ms},
 		"a sync that is under way":           {[]symptoms{{backlog: 250 * ms, lastSync: ms, leads: serving}}, 750 * ms},
 		"a node that has just been stopped":  {[]symptoms{{overslept: 450 * ms}, {leads: serving}}, 86 * ms},
-		"one with little time to spare":      {[]symptoms{{busy: 0.9, ownShare: 0.8, leads: serving}}, doubtfulDelay},
-		"one beside busy neighbours":         {[]symptoms{{busy: 1, ownShare: 0.5, leads: serving}}, 30 * ms},
-		"one that is overloaded":             {[]symptoms{{busy: 1, leads: leadHealth{delay: 200 * ms}}}, 600 * ms},
-		"one that has given way":             {[]symptoms{{leads: serving.with(leadHealth{gaveWay: true})}}, stallAfter},
+		"one with little time to spare":      {[]symptoms{{spare: 20, leads: serving}}, doubtfulDelay},
+		"one that is overloaded":             {[]symptoms{{spare: 1, leads: leadHealth{delay: 200 * ms}}}, 600 * ms},
+		"one that has given way":             {[]symptoms{{leads: serving.with(leadHealth{failed: true})}}, stallAfter},
 	} {
 		var e examiner
 		var health nodeHealth
 		for _, in := range c.ticks {
+			in.spare = cmp.Or(in.spare, 100)
 			health = e.examine(in)
 		}
 		if health.expected != c.expected {

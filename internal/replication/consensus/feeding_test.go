@@ -6,68 +6,103 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
-func TestANodeWithNoRoomFeedsOneReturningFollowerAtATime(t *testing.T) {
-	const groups, entryBytes, missed = 3, 64 << 10, 3 * cacheBytes >> 16
-	runTrio(t, 1, func(g *trio) {
-		leader, view := g.hosts[0], *g.hosts[0].view.Load()
-		for view.Revision++; len(view.Groups) <= groups; {
-			more := view.Groups[1]
-			more.ID = timeline.GroupID(len(view.Groups))
-			view.Groups = append(slices.Clone(view.Groups), more)
-		}
+// feedScene has the node a lead some groups, each with a stream of entries, while c misses them for a time.
+type feedScene struct {
+	*trio
+	longest time.Duration // that a write has waited
+}
+
+const fedEntryBytes, fedPeriod = 80 << 10, 20 * time.Millisecond
+
+// startFeedScene returns once c is back. Control wants c to lead the last group.
+func startFeedScene(g *trio, groups int, perByte, missed time.Duration) *feedScene {
+	view := *g.hosts[0].view.Load()
+	for view.Groups = slices.Clone(view.Groups); len(view.Groups) <= groups; {
+		more := view.Groups[1]
+		more.ID = timeline.GroupID(len(view.Groups))
+		view.Groups = append(view.Groups, more)
+	}
+	follow := func() {
+		view.Revision++
 		for i, p := range g.processes {
-			p.Go(func() { g.hosts[i].Follow(&view) })
+			p.Go(func() { g.hosts[i].Follow(new(view)) })
 		}
 		g.w.Sleep(2 * time.Second)
-		var used time.Duration // by the writes, which fill the core
-		leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{Idle: func() time.Duration { return 0 }, Used: func() time.Duration { return used }})
-		write := func(n int) {
-			for range n {
-				next := g.w.Elapsed() + 30*time.Millisecond
-				for _, r := range leader.Replicas() {
-					if _, err := r.Commit(make([]byte, entryBytes), time.Second); err != nil {
-						t.Fatal(err)
-					}
-				}
-				used += 30 * time.Millisecond
-				leader.Scheduler.Busy()
-				g.w.Sleep(next - g.w.Elapsed())
-			}
-		}
-		logged := func(h *Host) (entries int) {
-			for _, r := range h.Replicas() {
-				entries += int(r.Report().LastIndex)
-			}
-			return entries
-		}
-		mend := g.w.Cut("a", "c")
-		write(missed)
+	}
+	follow()
+	mends := []func(){g.w.Cut("a", "c"), g.w.Cut("c", "a")}
+	view.Groups = slices.Clone(view.Groups)
+	view.Groups[groups].Leader = "c"
+	follow()
+	s := &feedScene{trio: g}
+	g.w.Go(s.keepWriting)
+	g.w.Sleep(missed)
+	g.addCore(0, perByte)
+	for _, mend := range mends {
 		mend()
-		write(missed / 8)
-		before := logged(g.hosts[2])
-		write(missed / 4)
-		// The group that has the turn takes two for each of its new entries, and the least room gives a little more.
-		if fed, fresh := logged(g.hosts[2])-before, groups*missed/4; fed > fresh*5/4 || fed < fresh/2 {
-			t.Errorf("the follower got %d entries beside %d new ones", fed, fresh)
+	}
+	s.longest = 0
+	return s
+}
+
+func (s *feedScene) keepWriting() {
+	for ; ; s.w.Sleep(fedPeriod) {
+		began := s.w.Elapsed()
+		for i, p := range s.processes {
+			p.Go(func() {
+				for _, r := range s.hosts[i].Replicas() {
+					_ = r.Propose(make([]byte, fedEntryBytes), func([]byte, error) { s.longest = max(s.longest, s.w.Elapsed()-began) })
+				}
+			})
 		}
-		if g.w.Sleep(20 * time.Second); logged(g.hosts[2]) != logged(leader) {
-			t.Error("the follower does not catch up once there is room")
+	}
+}
+
+// lags returns the groups in which c lacks more than the newest entries.
+func (s *feedScene) lags() (groups []timeline.GroupID) {
+	for _, r := range s.hosts[2].Replicas() {
+		if r.Report().LastIndex+10 < s.hosts[0].Replica(r.Group).Report().LastIndex {
+			groups = append(groups, r.Group)
+		}
+	}
+	return groups
+}
+
+// Sending a group's entries to one follower takes 8% of the core, and the node has 14% to spare. So it could not keep up three.
+func TestABusyNodeFirstFeedsTheFollowerThatIsToLead(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		s, others := startFeedScene(g, 3, 20, 5*time.Second), 0.6
+		g.keepBusy(0, &others)
+		g.addCore(1, 0)
+		g.keepBusy(1, new(0.8)) // so that b takes no group
+		for limit := g.w.Elapsed() + 15*time.Second; g.hosts[2].Replica(3).Leads() == 0; g.w.Sleep(tickInterval) {
+			if g.w.Elapsed() > limit {
+				t.Fatalf("c does not lead, and lags in the groups %v", s.lags())
+			}
+		}
+		if len(s.lags()) != 2 || s.longest > lateDelay {
+			t.Errorf("c leads while it lags in the groups %v, and a write has waited %v", s.lags(), s.longest)
+		}
+		others = 0.3
+		if g.w.Sleep(10 * time.Second); len(s.lags()) > 0 {
+			t.Errorf("with time to spare, c still lags in the groups %v", s.lags())
 		}
 	})
 }
 
-func TestNoGroupWaitsForItsTurnToFeedWithoutEnd(t *testing.T) {
-	var turn feeding
-	var first, second feeder
-	for now := time.Duration(0); now < 2*longestTurn; now += turnLapse / 2 {
-		if !turn.allows(&first, now) || turn.allows(&second, now) != (now >= longestTurn) {
-			t.Fatalf("the turn is wrong at %v", now)
+func TestAFollowerCatchesUpThoughItsLeaderNeverHasTime(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		s := startFeedScene(g, 1, 2, 5*time.Second)
+		for _, i := range []int{1, 2} {
+			g.addCore(i, 0)
 		}
-	}
-	if later := 3 * longestTurn; !turn.allows(&second, later) || turn.allows(&first, later) {
-		t.Error("the turn does not pass on once its holder has ceased to ask")
-	}
+		for i := range g.hosts {
+			g.keepBusy(i, new(2.0))
+		}
+		if g.w.Sleep(10 * time.Second); len(s.lags()) > 0 || s.longest > lateDelay {
+			t.Errorf("c lags in the groups %v, and a write has waited %v", s.lags(), s.longest)
+		}
+	})
 }

@@ -29,8 +29,7 @@ type Files struct {
 	// The replica's lock guards these.
 	wanted      []string // files that the leader has asked a resting replica to hold
 	roomWait    roomWait
-	copyRefused bool   // the last repair found no room
-	logged      uint64 // the log's last index when the host was last asked whether it is strained
+	copyRefused bool // the last repair found no room
 }
 
 func newFiles(r *Replica) *Files {

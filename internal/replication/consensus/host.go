@@ -46,8 +46,6 @@ type Config struct {
 	Fatal    func(error)
 	// Scheduler grants processor time to all that is not a live write.
 	Scheduler *admit.Scheduler
-	// Used returns the processor time that the process has had so far. It is nil where computing takes no time.
-	Used func() time.Duration
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
 	// NewestView returns the node's view, which the host may not have followed yet.
@@ -105,13 +103,13 @@ type Host struct {
 	learnedMu sync.Mutex
 	learned   map[uint64]string // addresses of replicas that the view does not name
 
-	feeding feeding
+	feedWanted sched.Signal // wakes feedLoop
 }
 
 // Open reads the node's log. No replica runs until Start has cleared the disk.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{Config: cfg, roster: sched.NewSemaphore(cfg.Runtime, 1), learned: map[uint64]string{}}
-	h.barred = map[timeline.GroupID]uint64{}
+	h.barred, h.feedWanted = map[timeline.GroupID]uint64{}, cfg.Runtime.NewSignal()
 	h.view.Store(cluster.EmptyView())
 	h.replicas.Store(new([]*Replica))
 	if err := errors.Join(cfg.FS.MakeDir(durable.GroupsDir), cfg.FS.MakeDir(durable.LogDir)); err != nil {
@@ -124,7 +122,7 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	pace := &transfer.Pace{Runtime: h.Runtime, Scheduler: h.Scheduler, Strained: h.strained}
+	pace := &transfer.Pace{Runtime: h.Runtime, Scheduler: h.Scheduler}
 	h.uplink = &pace.Uplink
 	h.fileServer = &transfer.Server{Name: h.Name, Runtime: h.Runtime, FS: h.FS, Holder: h.holderFor, Pace: pace}
 	if err := h.openLog(); err != nil {
@@ -195,6 +193,7 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	h.started.Store(true)
 	h.Runtime.Go(h.spaceLoop)
 	h.Runtime.Go(h.tickLoop)
+	h.Runtime.Go(h.feedLoop)
 	h.Runtime.Go(h.scrubLoop)
 	h.Runtime.Go(h.Quarantine.Run)
 	h.Runtime.Go(h.impasseLoop)
@@ -253,21 +252,17 @@ func (h *Host) tickLoop() {
 	sleep := h.Runtime.NewSignal()
 	var e examiner
 	var in symptoms
-	var cpu cpuMeter
 	for n := 1; ; n++ {
 		due := sched.After(h.Runtime, tickInterval)
 		sleep.Wait(tickInterval)
 		in.overslept = -due.Left()
-		if n%busyTicks == 0 {
-			in.busy, in.ownShare = cpu.read(h)
-		}
 		h.measure(&in)
 		h.uplink.EndPeriod(h.Runtime.Elapsed())
 		health := e.examine(in)
 		in.leads = leadHealth{}
 		for _, r := range h.Replicas() {
-			if in.leads = in.leads.with(r.tick(health)); in.leads.relieved {
-				health.ease = occupied
+			if in.leads = in.leads.with(r.tick(health)); in.leads.shifted {
+				health.settling = true
 			}
 		}
 		h.flush()

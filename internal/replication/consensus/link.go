@@ -10,6 +10,7 @@ import (
 type linkMeter struct {
 	mu      sync.Mutex
 	in, out leastWait
+	blinded bool // the period has had a message that says nothing
 }
 
 // leastWait is the shortest wait in the last period that had any message.
@@ -25,9 +26,14 @@ func (l *leastWait) note(wait time.Duration) {
 }
 
 // note takes how long a message to this node and one from it were held up. Either is 0 if it is not known.
-func (m *linkMeter) note(in, out time.Duration) {
+// A peer that is short of time sends and reads late, so its messages say nothing of the link.
+func (m *linkMeter) note(in, out time.Duration, peerShort bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if peerShort {
+		m.blinded = true
+		return
+	}
 	m.in.note(in)
 	m.out.note(out)
 }
@@ -36,6 +42,9 @@ func (m *linkMeter) note(in, out time.Duration) {
 func (m *linkMeter) endPeriod() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.in.fresh, m.out.fresh = false, false
+	if m.blinded && !m.in.fresh {
+		m.in.wait, m.out.wait = 0, 0
+	}
+	m.in.fresh, m.out.fresh, m.blinded = false, false, false
 	return m.in.wait + m.out.wait
 }

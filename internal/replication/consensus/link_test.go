@@ -20,7 +20,7 @@ func TestOnlyAQueueThatHoldsUpEveryMessageCounts(t *testing.T) {
 		{[][2]time.Duration{{1, 1}}, 2},
 	} {
 		for _, wait := range period.waits {
-			m.note(wait[0], wait[1])
+			m.note(wait[0], wait[1], false)
 		}
 		if got := m.endPeriod(); got != period.want {
 			t.Errorf("period %d: the queue is %d, want %d", i, got, period.want)
@@ -28,30 +28,51 @@ func TestOnlyAQueueThatHoldsUpEveryMessageCounts(t *testing.T) {
 	}
 }
 
-func TestWhoRelievesANodeThatIsOftenLate(t *testing.T) {
+func TestAPeerThatIsShortOfTimeShowsNoQueue(t *testing.T) {
+	var m linkMeter
+	m.note(90, 90, false)
+	m.note(1, 1, true)
+	if got := m.endPeriod(); got != 180 {
+		t.Errorf("beside a peer with time, the queue is %d", got)
+	}
+	m.note(90, 90, true)
+	if got := m.endPeriod(); got != 0 {
+		t.Errorf("with no such peer, the queue is %d", got)
+	}
+}
+
+func TestWhoTakesAGroupFromANodeThatIsLate(t *testing.T) {
+	serving, wary := leadHealth{delay: 20 * ms, working: 2}, leadHealth{delay: 20 * ms, working: 2, wary: true}
 	for name, c := range map[string]struct {
-		busy, ownShare float64
-		heirsShare     float64
-		moves          bool
+		own, other symptoms
+		delay      time.Duration
+		moves      bool
 	}{
-		"its processor is stolen":             {0.7, 0.25, 0.6, true},
-		"and the other member is busy":        {0.7, 0.25, 0.8, false},
-		"its own work fills its processor":    {0.85, 0.85, 0.6, false},
-		"and the other member is nearly idle": {0.85, 0.85, 0.2, true},
+		"both are full":                          {symptoms{}, symptoms{leads: serving}, 3 * time.Second, false},
+		"and messages look held up":              {symptoms{linkQueue: time.Second}, symptoms{leads: serving}, 300 * ms, false},
+		"but its disk is slow":                   {symptoms{lastSync: 300 * ms}, symptoms{leads: serving}, time.Second, true},
+		"the other has time":                     {symptoms{}, symptoms{spare: 40, leads: serving}, 200 * ms, true},
+		"the other has a little":                 {symptoms{}, symptoms{spare: 20, leads: serving}, 200 * ms, false},
+		"which is enough when callers wait long": {symptoms{}, symptoms{spare: 20, leads: serving}, 500 * ms, true},
+		"the other has time, but is late":        {symptoms{}, symptoms{spare: 40, leads: leadHealth{delay: 1800 * ms}}, 200 * ms, false},
+		"the other has just shed a group":        {symptoms{}, symptoms{spare: 40, leads: wary}, 200 * ms, false},
+		"and leads far fewer":                    {symptoms{}, symptoms{spare: 40, leads: leadHealth{wary: true, working: 1}}, 200 * ms, true},
+		"it has time, and its link is choked":    {symptoms{spare: 50, linkQueue: time.Second}, symptoms{spare: 20, leads: serving}, 100 * ms, true},
 	} {
 		var leader contender
 		var own, other examiner
 		moved := false
 		for now := uint64(1); now <= 100 && !moved; now++ {
-			delay := 20 * time.Millisecond
-			heirs := other.examine(symptoms{busy: c.heirsShare, ownShare: c.heirsShare, leads: leadHealth{delay: delay}})
-			if now%3 == 0 {
-				delay = 2 * lateDelay
+			c.own.leads.delay, c.other.usualSpare = c.delay, 100
+			health, heirs := own.examine(c.own), other.examine(c.other)
+			in := leadSituation{
+				now: now, leading: true, working: true, leads: 3, delay: c.delay,
+				spare: health.spare, full: health.full, diskDelay: health.diskDelay, choked: health.choked,
 			}
-			health := own.examine(symptoms{busy: c.busy, ownShare: c.ownShare, leads: leadHealth{delay: delay}})
-			move, _ := leader.decide(leadSituation{now: now, leading: true, delay: delay, ease: health.ease, heirs: func() []heir {
-				return []heir{{id: 2, remark: remark{standing: current, willing: true, delay: heirs.expected, atEase: heirs.ease == atEase}}}
-			}})
+			in.heirs = func() []heir {
+				return []heir{{id: 2, remark: remark{standing: current, willing: true, delay: heirs.expected, spare: heirs.spare, bid: heirs.bid}}}
+			}
+			move, _ := leader.decide(in)
 			moved = move == giveWay
 		}
 		if moved != c.moves {

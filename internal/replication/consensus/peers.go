@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type heard struct {
 	// distance is the shortest transit time that the peer's messages have lately had. heldUp is how much longer the
 	// last one took, until takeQueued clears it.
 	distance, heldUp time.Duration
+	outward          time.Duration // the last queued that the peer has said
 }
 
 func newPeers(self uint64, control bool, node diskState) peers {
@@ -47,7 +49,7 @@ func (p *peers) hear(from uint64, a remark, age time.Duration) time.Duration {
 	if last, ever := p.heard[from]; ever {
 		distance = min(age, last.distance+creep*time.Duration(p.now-last.at))
 	}
-	p.heard[from] = heard{a, p.now, distance, age - distance + time.Millisecond}
+	p.heard[from] = heard{a, p.now, distance, age - distance + time.Millisecond, cmp.Or(a.queued, p.heard[from].outward)}
 	delete(p.broken, from)
 	return p.heard[from].heldUp
 }
@@ -57,10 +59,13 @@ func (p *peers) hear(from uint64, a remark, age time.Duration) time.Duration {
 func (p *peers) takeQueued(id uint64) time.Duration {
 	last := p.heard[id]
 	if last.heldUp > 0 {
-		p.heard[id] = heard{last.remark, last.at, last.distance, 0}
+		p.heard[id] = heard{last.remark, last.at, last.distance, 0, last.outward}
 	}
 	return last.heldUp
 }
+
+// heldUpFor returns how long this replica's messages have lately been held up on their way to a peer.
+func (p *peers) heldUpFor(id uint64) time.Duration { return p.heard[id].outward }
 
 func (p *peers) disconnect(id uint64) { p.broken[id] = true }
 
@@ -68,6 +73,9 @@ func (p *peers) disconnect(id uint64) { p.broken[id] = true }
 func (p *peers) disconnected(id uint64) bool { return p.broken[id] }
 
 func (p *peers) noteAck(follower uint64) { p.ackedAt[follower] = p.now }
+
+// acknowledges reports whether a follower has acknowledged entries within an election timeout.
+func (p *peers) acknowledges(id uint64) bool { return p.now <= p.ackedAt[id]+electionTicks }
 
 // said returns a peer's last remark however old it is, or the zero one.
 func (p *peers) said(id uint64) remark { return p.heard[id].remark }

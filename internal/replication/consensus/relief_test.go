@@ -3,48 +3,68 @@ package consensus
 import (
 	"testing"
 	"time"
-
-	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
-func TestALeaderWhoseQueriesStarveRousesASpareThatIsAtEase(t *testing.T) {
-	for sparesShare, want := range map[float64]int{0.2: 2, 0.95: 0} {
+func TestALeaderThatIsShortOfTimeRousesOnlyASpareThatHasSome(t *testing.T) {
+	for sparesShare, want := range map[float64]int{0.2: 2, 0.8: 0} {
 		runTrio(t, 1, func(g *trio) {
 			g.write(20 * time.Second)
 			g.processes[1].Kill()
-			for i, share := range map[int]float64{0: 0.95, 2: sparesShare} {
-				g.hosts[i].Used = func() time.Duration { return time.Duration(share * float64(g.w.Elapsed())) }
-			}
+			leadersShare := 0.85
+			g.addCore(0, 0)
+			g.addCore(2, 0)
+			g.keepBusy(0, &leadersShare)
+			g.keepBusy(2, &sparesShare)
 			if g.write(10 * time.Second); g.replica(0).Leads() == 0 || !g.replica(2).resting() {
-				t.Error("a full processor that no caller notices has moved the lead, or roused the spare")
+				t.Error("a busy processor that no caller notices has moved the lead, or roused the spare")
 			}
-			leader := g.hosts[0]
-			leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{Cores: 1, Idle: g.w.Elapsed})
-			g.processes[0].Go(func() { leader.Scheduler.Begin(admit.Query, 0) })
-			if wait := g.write(5 * time.Second); g.replica(want).Leads() == 0 || wait > 250*time.Millisecond {
+			leadersShare = 1
+			if wait := g.write(10 * time.Second); g.replica(want).Leads() == 0 || wait > 250*time.Millisecond || want == 0 && !g.replica(2).resting() {
 				t.Errorf("with the spare %v busy, member %d should lead; writes waited %v", sparesShare, want, wait)
 			}
 		})
 	}
 }
 
+func TestALeadComesBackOnlyOnceItsCoreIsNoLongerStolen(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		core := g.addCore(0, 0)
+		g.write(5 * time.Second)
+		core.Stolen, core.Shared = 0.75, true
+		if g.write(3500 * time.Millisecond); g.replica(1).Leads() == 0 {
+			t.Error("the lead has stayed on the stolen core")
+		}
+		term := g.replica(1).Leads()
+		if g.write(70 * time.Second); g.replica(1).Leads() != term {
+			t.Error("the lead has moved again")
+		}
+		core.Stolen, core.Shared = 0, false
+		if g.write(3 * time.Second); g.replica(0).Leads() == 0 {
+			t.Error("the lead has not come back")
+		}
+	})
+}
+
 func TestWhenALeaderNeedsRelief(t *testing.T) {
 	for name, c := range map[string]struct {
-		ease      ease
+		in        leadSituation
 		lateEvery int
 		wantAt    int // the tick, or 0 for never
 	}{
-		"always late":                  {strained, 1, reliefTicks},
-		"late in one tick of five":     {strained, 5, 80},
-		"seldom late":                  {strained, 20, 0},
-		"late with time to spare":      {occupied, 1, 0},
-		"late just after other relief": {settling, 1, 0},
+		"short of time":                {leadSituation{spare: 5, working: true}, 2000, shortTicks},
+		"short of time, and late":      {leadSituation{spare: 5, working: true}, 1, reliefTicks / 2},
+		"busy, and always late":        {leadSituation{spare: 20, working: true}, 1, reliefTicks},
+		"late in one tick of five":     {leadSituation{spare: 20, working: true}, 5, 80},
+		"seldom late":                  {leadSituation{spare: 20, working: true}, 20, 0},
+		"late with time to spare":      {leadSituation{spare: 40, working: true}, 1, 0},
+		"late just after other relief": {leadSituation{spare: 5, working: true, settling: true}, 1, 0},
+		"in a group with no work":      {leadSituation{spare: 5}, 1, 0},
 	} {
 		var r relief
 		at := 0
 		for tick := 1; tick <= 1000 && at == 0; tick++ {
-			in := leadSituation{leading: true, ease: c.ease}
-			if tick%c.lateEvery == 0 {
+			in := c.in
+			if in.leading = true; tick%c.lateEvery == 0 {
 				in.delay = 2 * lateDelay
 			}
 			if r.next(in); r.needed() {

@@ -189,8 +189,11 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		}
 		r.placer.review(group)
 		lead.replays = (r.leading || r.leader == 0 && prefers(group, r.ID)) && r.rester.duty == replaying && r.machine != nil && r.committed > r.applied
-		lead.gaveWay = r.placer.onProbation(r.ticks)
-		lead.relieved = lead.gaveWay && r.ticks < r.placer.gaveWayAt()+effectTicks
+		lead.working = flag(r.leading && r.Group != cluster.ControlGroup && r.hasWork())
+		if r.placer.onProbation(r.ticks) {
+			lead.wary, lead.failed = r.placer.cause == shortOfTime, r.placer.cause != shortOfTime
+		}
+		lead.shifted = r.ticks < r.placer.settledAt
 	})
 	return lead
 }
@@ -210,7 +213,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 			return
 		}
 		if r.isVoter(m.GetFrom()) || slices.Contains(r.conf().Learners, m.GetFrom()) {
-			r.host.link.note(r.peers.hear(m.GetFrom(), a, age), a.queued)
+			r.host.link.note(r.peers.hear(m.GetFrom(), a, age), a.queued, a.spare.short())
 			r.isolated = r.isolated && r.peers.isolated(r.conf())
 		}
 		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {

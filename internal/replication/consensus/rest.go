@@ -22,7 +22,8 @@ func (r *Replica) reviewDuty(group *cluster.Group) {
 	changing := func(m cluster.Member) bool { return m.Leaving || !r.isVoter(m.Replica) }
 	in.spare = group != nil && !slices.ContainsFunc(group.Members, changing) && group.Spare(r.host.Name)
 	in.full = r.host.full()
-	in.called = (group != nil && group.Leader == r.host.Name || in.leader.needsRelief && r.health.ease == atEase) && r.leader != 0 && !r.peers.silent(r.leader)
+	relieves := in.leader.needsRelief && r.health.bid.spare.atEase()
+	in.called = (group != nil && group.Leader == r.host.Name || relieves) && r.leader != 0 && !r.peers.silent(r.leader)
 	if m, ok := r.machine.(interface{ Borrows() bool }); ok {
 		in.borrows = m.Borrows()
 	}

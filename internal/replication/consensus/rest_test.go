@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -82,9 +83,9 @@ func runTrio(t *testing.T, seed uint64, script func(*trio)) {
 
 func (g *trio) start(i int, name string, view *cluster.View) {
 	p := g.processes[i]
-	g.readers[i] = slowReader{Runtime: p, FS: p.FS()}
+	g.readers[i] = slowReader{rt: p, FS: p.FS()}
 	h, err := Open(Config{
-		Name: name, Runtime: &g.readers[i], FS: &g.readers[i], Endpoint: rpc.NewEndpoint(p, p.Network()), Log: slog.New(slog.DiscardHandler), Fatal: g.w.Fail,
+		Name: name, Runtime: p, FS: &g.readers[i], Endpoint: rpc.NewEndpoint(p, p.Network()), Log: slog.New(slog.DiscardHandler), Fatal: g.w.Fail,
 		NewestView: cluster.EmptyView, ListMembers: neverGrown,
 		OpenMachine: func(_ *Replica, _ string, state []byte) (Machine, error) {
 			entries, _ := binary.Uvarint(state)
@@ -96,6 +97,34 @@ func (g *trio) start(i int, name string, view *cluster.View) {
 	}
 	h.Start(view, nil)
 	g.hosts[i] = h
+}
+
+// addCore gives a node a core, on which each byte that it sends costs some time, and a scheduler.
+func (g *trio) addCore(i int, perByte time.Duration) *sim.Core {
+	core, p := g.machines[i].AddCore(), g.processes[i]
+	core.Frame = func(_ rpc.Kind, size int, sending bool) (own, kernel time.Duration) {
+		if sending {
+			own = perByte * time.Duration(size)
+		}
+		return own, 0
+	}
+	g.hosts[i].Scheduler = admit.NewScheduler(p, admit.Machine{Idle: core.Idle, Used: core.Own, StandBack: p.StandBack})
+	return core
+}
+
+// keepBusy has live work take a share of a node's core, in beats.
+func (g *trio) keepBusy(i int, share *float64) {
+	const beat, step = 10 * time.Millisecond, 250 * time.Microsecond
+	p := g.processes[i]
+	p.Go(func() {
+		for due := p.Elapsed(); ; due = max(due+beat, p.Elapsed()) {
+			sched.Sleep(p, due-p.Elapsed())
+			for left := time.Duration(*share * float64(beat)); left > 0; left -= step {
+				p.Charge(step)
+				p.StandBack()
+			}
+		}
+	})
 }
 
 func (g *trio) replica(i int) *Replica { return g.hosts[i].Replica(1) }

@@ -57,17 +57,3 @@ func (h *Host) serveImage(_ string, req imageRequest) (cp durable.Checkpoint, er
 	}
 	return cp, nil
 }
-
-// strained implements transfer.Pace.Strained. A write waits if the log is slow to sync it, or if a group that the node leads has
-// yet to apply what it had logged at the last call.
-func (h *Host) strained() bool {
-	_, unsynced := h.wal.Backlog()
-	waits := unsynced > transfer.StrainPeriod
-	for _, r := range h.Replicas() {
-		r.locked(func() {
-			waits = waits || r.leading && r.applied < r.Files.logged
-			r.Files.logged = r.log.last()
-		})
-	}
-	return waits
-}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A slow disk, a slow link, a stolen processor and a hung machine all show as one thing: callers wait. So a leader judges itself by
+// A slow disk, a slow link and a hung machine all show as one thing: callers wait. So a leader that has time to spare judges itself by
 // one measure, its delay, and each member says with its messages what delay it would expect in the leader's place. A leader that is
 // failing gives way to a member that would do far better. When all are slow, none would, and the lead stays.
 
@@ -32,6 +32,7 @@ const (
 	late                     // callers have waited, but perhaps only for one stall
 	failing                  // they go on waiting
 	unreachable              // they cannot get their calls to it
+	shortOfTime              // it has had relief; service.next never says so
 )
 
 // service is the state machine that judges a leader. It reads no clock and takes no lock, and the zero service is prompt.

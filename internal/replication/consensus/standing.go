@@ -53,7 +53,8 @@ type remark struct {
 	// queued is how long the receiver's last message was held up on its way, rounded up to a millisecond. It is 0 if that has been said already.
 	queued      time.Duration
 	needsRelief bool // from a leader, it wants to pass the group on; see relief.go
-	atEase      bool // from a follower, its node could lead another group
+	bid         bid  // from a follower
+	spare       spare
 }
 
 // disabled reports whether the replica could not serve even after a replay.
@@ -120,7 +121,7 @@ func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voti
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
 	a.round, a.delay = r.recorder.roundFor(m), max(r.health.expected, r.delay)
-	a.queued = r.peers.takeQueued(m.GetTo())
+	a.queued, a.spare = r.peers.takeQueued(m.GetTo()), r.health.spare
 	if machine, ok := r.machine.(bulky); ok && r.leading {
 		a.bulk = uint64(machine.Bulk() / bulkUnit)
 	} else if ok {
@@ -130,7 +131,7 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.placer.sought()
 		a.willing = !r.disabled() && !r.placer.shunned(r.ticks)
 		a.shaky = m.GetType() == pb.MsgVoteResp && r.prover.shaky()
-		a.atEase = r.health.ease == atEase
+		a.bid = r.health.bid
 		return a
 	}
 	a.needsRelief = r.placer.relief.needed()

@@ -139,7 +139,12 @@ func (h *Host) lostTouch(addr string) {
 func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool) {
 	if fromLeader(m) && m.GetTerm() >= r.hard.Term {
 		// A leader whose link is choked cannot hand over, since that message would queue behind all the others.
-		choked := age > chokedAge<<r.succession.unrest.doublings() && farSlower(age, r.health.expected)
+		// A full processor at either end makes messages late too, and an election would only add to its work.
+		limit := chokedAge
+		if a.spare.short() || r.health.full {
+			limit = stallAfter
+		}
+		choked := age > limit<<r.succession.unrest.doublings() && farSlower(age, r.health.expected)
 		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated || choked)
 	}
 	// Entries that trickle in from a choked leader can make this log the longer one between a pre-vote and its vote.

@@ -88,14 +88,21 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 // word packs the remark's flags and small fields into one number.
 func (a remark) word() uint64 {
 	return flag(a.coverSilent) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
-		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | flag(a.atEase)<<10 | a.bulk<<11
+		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | a.bulk<<11
 }
 
 // Programs before cluster format 5 read only the bits of a remark's delay below additionShift.
 const additionShift = 32
 
 // addition packs the fields that format 5 has added.
-func (a remark) addition() uint64 { return flag(a.shaky) }
+func (a remark) addition() uint64 {
+	return flag(a.shaky) | flag(a.bid.wary)<<1 | uint64(a.spare)<<2 | uint64(a.bid.spare)<<9 | a.bid.leads<<16
+}
+
+func (a *remark) readAddition(bits uint64) {
+	a.shaky, a.spare = bits&1 != 0, spare(bits>>2&127)
+	a.bid = bid{spare: spare(bits >> 9 & 127), wary: bits&2 != 0, leads: bits >> 16}
+}
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {
 	head := frame{tail: make([]byte, 0, 41)}
@@ -122,10 +129,10 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	word := r.Uint()
 	a.coverSilent, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
 	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>11
-	a.needsRelief, a.atEase = word>>9&1 != 0, word>>10&1 != 0
-	a.willing, a.isolated = word>>7&1 != 0, word>>8&1 != 0
+	a.willing, a.isolated, a.needsRelief = word>>7&1 != 0, word>>8&1 != 0, word>>9&1 != 0
 	delay := r.Uint()
-	a.delay, a.shaky = time.Duration(uint32(delay))*time.Millisecond, delay>>additionShift&1 != 0
+	a.delay = time.Duration(uint32(delay)) * time.Millisecond
+	a.readAddition(delay >> additionShift)
 	a.queued = time.Duration(uint32(r.Uint())) * time.Millisecond
 	a.saved, a.tally, a.round, a.following = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(durable.MaxLineage + 1) {

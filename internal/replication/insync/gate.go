@@ -49,6 +49,8 @@ type member struct {
 	late        bool   // at the last tick
 	absentFor   int    // ticks
 	warnedUntil uint64 // the tick until which falling late is a repeat
+	strikes     int    // how often it has fallen late, until the tick pardonAt
+	pardonAt    uint64
 }
 
 // NewGate returns the gate of the leader self, whose first entry in term has the index first.

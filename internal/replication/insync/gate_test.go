@@ -189,6 +189,26 @@ func TestAMemberThatIsOftenLateStaysOut(t *testing.T) {
 	}
 }
 
+func TestAMemberThatStallsEveryFewSecondsSeldomHoldsUpWrites(t *testing.T) {
+	l, stalls := lead("w"), 0
+	l.log(10, 1, 2, 3)
+	for index := uint64(11); index < 3000; index++ {
+		if l.log(index, 1, 2); index < 1500 && index%100 < 4 {
+			if index%100 == 0 && slices.Contains(l.waits, 3) {
+				stalls++
+			}
+		} else {
+			l.log(index, 3)
+		}
+		if record := l.pass(1); record.Term != 0 {
+			l.Sent(record, true)
+		}
+	}
+	if stalls > 5 || !slices.Contains(l.waits, 3) {
+		t.Errorf("%d of its 14 stalls held up writes, and the gate ends waiting for %v", stalls, l.waits)
+	}
+}
+
 func TestDisksThatAreAllSlowStayInSync(t *testing.T) {
 	const sync = 6 // ticks
 	l := lead("w")

@@ -2,6 +2,7 @@ package insync
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
@@ -15,6 +16,9 @@ const (
 	// each time that it falls late, loses a point at each tick at which it keeps pace, and is waited for again at 0. So a member that
 	// is often late stays out. One that was only absent is soon back, and so is one that falls late for the first time in latePenalty ticks.
 	latePenalty, maxPenalty, absentPenalty = 20, 300, 3
+	// Each time that a member in sync falls late, all writes wait. So if it does that again within pardonTicks of its return, as on a host
+	// that loses much of its time, it stays out for latePenalty, and then strikeFactor times as long each time.
+	pardonTicks, strikeFactor = 200, 4
 	// An exchange waits up to joinTicks for its newcomer to be in sync.
 	joinTicks = 20
 	// An absent member that holds up no entry is dropped after goneTicks, so that the witnesses need not answer when the next write comes.
@@ -85,9 +89,23 @@ func (g *Gate) Tick(in Situation) {
 				m.penalty = min(m.penalty+latePenalty, maxPenalty)
 			}
 			m.penalty, m.warnedUntil = max(m.penalty, absentPenalty), g.now+latePenalty
+			if !m.late {
+				m.strike(g.now)
+			}
 		}
 		m.late, m.absentFor = late, 0
 	}
+}
+
+func (m *member) strike(now uint64) {
+	if now >= m.pardonAt {
+		m.strikes = 0
+	}
+	if m.strikes++; m.strikes > 1 {
+		penalty := latePenalty * int(math.Pow(strikeFactor, float64(min(m.strikes-2, 2))))
+		m.penalty = min(max(m.penalty, penalty), maxPenalty)
+	}
+	m.pardonAt = now + uint64(m.penalty) + pardonTicks
 }
 
 // MayEndExchange reports whether the leader may propose the end of an exchange of voters. Until then a proof may count on the leaver: see

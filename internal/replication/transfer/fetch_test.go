@@ -61,7 +61,7 @@ func always(int64) bool { return true }
 func inFolder(t *testing.T, contents []string, test func(f *Folder, names []string)) {
 	err := sim.Run(1, func(w *sim.World) {
 		f := &Folder{Live: func() []string { return nil }, Full: func() bool { return false }}
-		f.Fetcher = Fetcher{FS: w.FS(), Dir: "own", Pace: &Pace{Runtime: w, Strained: func() bool { return false }}, Fits: func(int, float64, int64) bool { return true }}
+		f.Fetcher = Fetcher{FS: w.FS(), Dir: "own", Pace: &Pace{Runtime: w}, Fits: func(int, float64, int64) bool { return true }}
 		err := errors.Join(f.FS.MakeDir("own"), f.FS.MakeDir("other"))
 		var names []string
 		for _, content := range contents {

@@ -20,6 +20,8 @@ const (
 	growth, decay, cutBack = 1.05, 0.99, 0.6
 	// A cut has drainPeriods to empty the queue before the next.
 	drainPeriods = 3
+	// period is how often the rate is adjusted.
+	period = 100 * time.Millisecond
 )
 
 // Uplink limits the file chunks and old log entries that one node sends, over all its groups. It reads no clock, and
@@ -57,13 +59,13 @@ func (u *Uplink) NoteLive(bytes int) {
 	u.live += bytes
 }
 
-// MaySendLog reports whether old entries may go to a follower now. They go before files, but take at most half of the rate.
-// They may run a StrainPeriod ahead of it, since a quiet group asks only that often.
-func (u *Uplink) MaySendLog(now time.Duration) bool {
+// LogWait returns how long old entries for a follower have to wait. They go before files, but take at most two thirds of the rate.
+func (u *Uplink) LogWait(now time.Duration) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.limited = u.limited || u.logFree > now+StrainPeriod
-	return u.logFree <= now+StrainPeriod
+	wait := u.logFree - now - queueLimit
+	u.limited = u.limited || wait > 0
+	return max(0, wait)
 }
 
 // NoteLog counts bytes of old entries that were sent.
@@ -73,7 +75,7 @@ func (u *Uplink) NoteLog(bytes int, now time.Duration) {
 	// Entries that a group cannot do without go whatever the rate, and the debt for them is bounded.
 	length, latest := timeFor(int64(bytes), u.rate()), now+longestHold/2
 	u.bulk += bytes
-	u.logFree, u.freeAt = min(max(u.logFree, now)+2*length, latest), min(max(u.freeAt, now)+length, max(u.freeAt, latest))
+	u.logFree, u.freeAt = min(max(u.logFree, now)+3*length/2, latest), min(max(u.freeAt, now)+length, max(u.freeAt, latest))
 }
 
 // bookChunk returns how long a chunk has to wait.
@@ -85,12 +87,12 @@ func (u *Uplink) bookChunk(now time.Duration) time.Duration {
 	return wait
 }
 
-// EndPeriod adjusts the rate. It is to be called once in each StrainPeriod.
+// EndPeriod adjusts the rate. It is to be called once in each period.
 func (u *Uplink) EndPeriod(now time.Duration) {
 	const memory = 3 // periods
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	seconds, rate := max(now-u.since, StrainPeriod).Seconds(), u.rate()
+	seconds, rate := max(now-u.since, period).Seconds(), u.rate()
 	u.usualBulk += (float64(u.bulk)/seconds - u.usualBulk) / memory
 	u.usualLive += (float64(u.live)/seconds - u.usualLive) / memory
 	u.draining = max(0, u.draining-1)

@@ -3,14 +3,11 @@ package admit
 import "time"
 
 const (
-	// sparePeriod is how often spare time is counted, and spareSpan about how far back the figure looks. The kernel counts idle time
+	// sparePeriod is how often spare time is counted, and the spans about how far back the figures look. The kernel counts idle time
 	// in steps of 10 ms.
-	sparePeriod, spareSpan = 100 * time.Millisecond, time.Second
+	sparePeriod, spareSpan, nowSpan = 100 * time.Millisecond, time.Second, 300 * time.Millisecond
 	// mostOverbilled bounds how far the Jobs' bills, some of which are estimates, may run ahead of what the process has really used.
 	mostOverbilled = 20 * time.Millisecond
-	// Each moment of spare time pays for sendingFactor as much sending, which so takes two thirds of what live work leaves. It always
-	// gets leastSending of the cores, and all of them while live work takes under quietShare.
-	sendingFactor, leastSending, quietShare = 2, 0.02, 0.05
 )
 
 // ledger counts where the processor time of the process's cores goes. Live work never asks for any, so its part is what the
@@ -24,15 +21,13 @@ type ledger struct {
 
 	countedAt time.Duration
 	idle      time.Duration // the machine's count at countedAt
-	yieldable time.Duration // what Jobs have used since countedAt, and would have left to live work
-	liveThen  time.Duration // live at countedAt
-	spare     float64
-	quiet     bool
-	sendable  time.Duration // what may be spent on sending to peers that catch up
+	// vacant is what Jobs have used since countedAt while no live work was ready, and yieldable the part that could as well have waited.
+	vacant, yieldable time.Duration
+	spare, spareNow   float64
 }
 
 func newLedger(machine *Machine, now time.Duration) ledger {
-	l := ledger{machine: machine, readAt: now, countedAt: now, spare: 1}
+	l := ledger{machine: machine, readAt: now, countedAt: now, spare: 1, spareNow: 1}
 	if machine.Used != nil {
 		l.accounted = machine.Used()
 	}
@@ -43,9 +38,12 @@ func newLedger(machine *Machine, now time.Duration) ledger {
 }
 
 // bill notes time that was not live work's.
-func (l *ledger) bill(cost time.Duration, yieldable bool) {
+func (l *ledger) bill(cost time.Duration, vacant, canWait bool) {
 	l.accounted += cost
-	if yieldable {
+	if vacant {
+		l.vacant += cost
+	}
+	if vacant && canWait {
 		l.yieldable += cost
 	}
 }
@@ -72,22 +70,11 @@ func (l *ledger) countSpare(now time.Duration) {
 		return
 	}
 	idle := l.machine.Idle()
-	spareTime := idle - l.idle + l.yieldable
-	spare := float64(spareTime) / float64(period) / l.machine.capacity()
-	l.spare += (spare - l.spare) * min(1, float64(period)/float64(spareSpan))
-	l.allowSending(spareTime, period)
-	l.countedAt, l.idle = now, idle
-	l.yieldable, l.liveThen = 0, l.live
-}
-
-func (l *ledger) allowSending(spareTime, period time.Duration) {
-	all := float64(period) * l.machine.capacity()
-	allowed := sendingFactor*spareTime + time.Duration(leastSending*all)
-	// Other programs may leave no idle time, but without live work there is nothing to protect.
-	if l.quiet = l.machine.Used != nil && float64(l.live-l.liveThen) < quietShare*all; l.quiet {
-		allowed = time.Duration(all)
+	average := func(figure *float64, jobs, span time.Duration) {
+		share := float64(idle-l.idle+jobs) / float64(period) / l.machine.capacity()
+		*figure += (share - *figure) * min(1, float64(period)/float64(span))
 	}
-	// Only a debt is carried over, and a long period counts as a usual one.
-	allowed = min(allowed, time.Duration(float64(allowed)*float64(2*sparePeriod)/float64(period)))
-	l.sendable = min(l.sendable, 0) + allowed
+	average(&l.spare, l.yieldable, spareSpan)
+	average(&l.spareNow, l.vacant, nowSpan)
+	l.countedAt, l.idle, l.vacant, l.yieldable = now, idle, 0, 0
 }

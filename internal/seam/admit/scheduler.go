@@ -18,10 +18,6 @@ const (
 	// In virtual time, a class that had nothing to do starts at most headStart behind live work, and so does live work behind a
 	// class. One that has been waiting is owed up to mostOwed, which outlasts a wait in the runtime's own queue.
 	headStart, mostOwed = 10 * time.Millisecond, 100 * time.Millisecond
-	// megabyteCost is the processor time that a small machine takes to send a megabyte.
-	megabyteCost = 8 * time.Millisecond
-	// tightSpare is the spare time below which a node is Tight.
-	tightSpare = 0.15
 )
 
 // Scheduler is a weighted fair queue of the processor time that the process really gets.
@@ -75,36 +71,16 @@ func (s *Scheduler) Spare() float64 {
 	return min(1, s.ledger.spare)
 }
 
-// Tight reports whether the node has live work, and little time to spare beside it.
-func (s *Scheduler) Tight() bool {
-	if s.Spare() >= tightSpare {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !s.ledger.quiet
-}
-
-// Busy returns the part of the cores that is not spare.
-func (s *Scheduler) Busy() float64 { return 1 - s.Spare() }
-
-// MaySend reports whether there is time to send some bytes to a peer that catches up, and bills them if so. It does not wait.
-// Such sending is done by live tasks, in steps that cannot be queued, so the time that has lately been spare pays for it.
-func (s *Scheduler) MaySend(bytes int) bool {
-	if s == nil || s.machine.Idle == nil {
-		return true
+// SpareNow is Spare for about the last 0.3 s. It counts all Jobs that ran only because nothing else was ready, since live work would
+// have gone before them at that moment. So a flush, which takes all idle time while it lasts, does not show in it.
+func (s *Scheduler) SpareNow() float64 {
+	if s == nil {
+		return 1
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.readLedger(s.rt.Elapsed())
-	if s.ledger.sendable <= 0 {
-		return false
-	}
-	cost := megabyteCost * time.Duration(bytes) >> 20
-	s.ledger.sendable -= cost
-	s.queues[CatchUp].used += cost
-	s.ledger.bill(cost, false)
-	return true
+	return min(1, s.ledger.spareNow)
 }
 
 // QueryWait returns how long the small query whose slice is next has been waiting for it.
@@ -183,7 +159,7 @@ func (s *Scheduler) bill(q *queue, cost time.Duration, vacant bool, now time.Dur
 	q.virtual += time.Duration(float64(cost) * liveWeight / q.weight(now))
 	// Short queries and flushes follow the load closely, and cannot be put off.
 	canWait := q.class != Query && q.class != Flush && q.arrears(now) == 0
-	s.ledger.bill(cost, vacant && canWait)
+	s.ledger.bill(cost, vacant && q.class != Query, canWait)
 }
 
 func (s *Scheduler) endSlice(j *Job, used, now time.Duration) {

@@ -218,13 +218,14 @@ func TestSpareTimeIsWhatMoreLiveWorkCouldHave(t *testing.T) {
 }
 
 func TestBytesForAPeerThatCatchesUpTakeSpareTimeOrTheirFloor(t *testing.T) {
-	for _, want := range []struct{ live, least, most float64 }{{0.2, 0.45, 0.6}, {0.7, 0.15, 0.28}, {2, 0.015, 0.05}} {
+	for _, want := range []struct{ live, least, most float64 }{{0.2, 0.7, 0.82}, {0.7, 0.25, 0.32}, {2, 0.03, 0.07}} {
 		onCore(t, want.live, func(c *core) {
 			c.p.Go(func() {
-				for ; ; sched.Sleep(c.p, 2*time.Millisecond) {
-					if c.MaySend(256 << 10) {
-						c.p.Charge(2 * time.Millisecond)
-					}
+				for {
+					j := c.Begin(admit.CatchUp, time.Hour)
+					j.ChargeSending(256 << 10)
+					j.End()
+					c.p.Charge(500 * time.Microsecond) // as the network's task does
 				}
 			})
 			if classes, _ := c.shares(); classes[admit.CatchUp] < want.least || classes[admit.CatchUp] > want.most {
@@ -232,6 +233,19 @@ func TestBytesForAPeerThatCatchesUpTakeSpareTimeOrTheirFloor(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFlushLeavesTheSpareTimeOfTheMomentAsItIs(t *testing.T) {
+	onCore(t, 0.4, func(c *core) {
+		c.flood(admit.Flush, time.Hour)
+		if c.w.Sleep(time.Second); c.SpareNow() < 0.45 {
+			t.Errorf("%.2f is spare beside a flush", c.SpareNow())
+		}
+		c.live = 2
+		if c.w.Sleep(700 * time.Millisecond); c.SpareNow() > 0.1 {
+			t.Errorf("%.2f is spare soon after live work has filled the core", c.SpareNow())
+		}
+	})
 }
 
 func TestAShortQueryPassesAllOtherWorkOnAFullCore(t *testing.T) {
