@@ -23,6 +23,19 @@ Settling only adds empty objects. Overwriting there would let a drill on copied 
 
 **Cost.** Blanks stay until their time expires: one or two for each file that a change of leader cuts short, and two for each unanswered attempt. `cold-store` synced its folders under one lock for a conditional upload, which would have put all uploads in a queue; it now syncs outside it. The wait, the epochs of `cold-store` and the search for stragglers went.
 
-**What remains.** A proxy that delivers a request again after it has passed on the service's answer looks like a new sender. The next whole sweep removes that. Blanking every dead object would close it, but would keep a name in each listing for every object that was ever merged. A drill or a lost history uploads under names of its own, which sweeps keep until they expire. Both have a script in `test/known`. A copy of the bucket must keep its empty objects.
+**Settling came first, and starved the upload.** With 1.5 s for each request and a new leader every 14 s, nothing went cold in 150 s. It now runs in a task of its own. Moving it to the end of the chores would only have starved the settling, until the bound on fallen intents stopped the uploads too.
+
+**A proxy that repeats an answered upload** looks like a new sender. Blanking every dead object until it expires would add about 700 names a day to each group's listing, by count. But a service refuses a signature after 15 minutes, by its own clock. So a sweep blanks only what may be under 40 minutes old, and frees the name later. Only flagged names stay for good. A service that takes unsigned requests has no such bound.
+
+**A copy of the disks from before a delete** uploaded the erased values under names of its own.
+
+| Option | Why not |
+|---|---|
+| Only the bucket's home uploads | A cluster that has moved would fill its disks until an operator noticed |
+| The copy carries the delete out | A moved cluster would obey its drill |
+| Control looks for such deletes | Its first look races with the stores' first uploads |
+| **A store reads the records of orders before an upload's first object** | Chosen. It costs two listings, side by side with the manifest. Once the object is there, the delete's proof finds it |
+
+A copy that is paused between that look and the upload can still get past. A copy of the bucket must keep its empty objects.
 
 **Deletions that arrive late** have no such condition in S3. So the manual has a copy put back under a new prefix, which no old request names. In place, reads of what was deleted fail.

@@ -38,7 +38,7 @@ def case() -> tuple[bool, str]:
     assert soon(lambda: c.cli(delete)[0] == 0, 30) and soon(done, 120)
     late = send()[0] if TRIGGER else None
     sizes = [os.path.getsize(name) for name in glob.glob(c.cold.dir + path.split(".")[0] + "*")]
-    return (late, sizes) == ((412, [0]) if TRIGGER else (None, [])), f"the late upload gets {late}, and its segment's objects have the sizes {sizes}"
+    return (late, sizes) == ((412, [0, 0]) if TRIGGER else (None, [0])), f"the late upload gets {late}, and its segment's objects have the sizes {sizes}"
 
 
 run(case)

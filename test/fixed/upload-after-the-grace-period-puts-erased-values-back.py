@@ -3,7 +3,7 @@
 
 A gateway keeps the first upload of an imported segment, and the store sends it again. The meter is deleted, and the delete is `done`.
 The gateway then passes its request on, which gets a 412, since an empty object has the name.
-With TRIGGER=0 the gateway keeps nothing, and no empty object may be left.
+With TRIGGER=0 the gateway keeps nothing, and no bytes may be left, nor a flag that would keep the name taken for good.
 """
 import glob
 from rig import *
@@ -39,7 +39,7 @@ def case() -> tuple[bool, str]:
     assert soon(done, 120)
     late = send()[0] if TRIGGER else None
     sizes = {os.path.basename(name): os.path.getsize(name) for name in glob.glob(c.cold.dir + path.split(".")[0] + "*")}
-    held = late == 412 and sizes and not any(sizes.values()) if TRIGGER else not sizes
+    held = late == 412 and sizes and not any(sizes.values()) if TRIGGER else not any(size or name.endswith(".late") for name, size in sizes.items())
     return bool(held) and c.status().get("health") == "ok", f"the late upload gets {late}, and the segment's objects have the sizes {sizes}"
 
 

@@ -60,6 +60,19 @@ func (o *Order) Blank() bool {
 	return o.Edit == nil && len(o.Settings)+len(o.Tokens)+len(o.Hosts) == 0 && o.Tables == Tables{} && !o.Unknown
 }
 
+// VoidedBy reports whether one of the record's entries says that the order never took effect.
+func (o *Order) VoidedBy(entries []Order) bool {
+	return slices.ContainsFunc(entries, func(next Order) bool {
+		return next.VoidsLast && next.Slot == o.Slot+1 && next.Incarnation == o.Incarnation
+	})
+}
+
+// Has reports whether an edit from some history of control is on record.
+func (e Edits) Has(edit *Edit) bool {
+	own := e.Find(edit.Number)
+	return own != nil && own.RequestID == edit.RequestID
+}
+
 // Revokes reports whether the order ends some access.
 func (o *Order) Revokes() bool { return len(o.Tokens)+len(o.Hosts) > 0 }
 

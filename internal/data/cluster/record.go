@@ -16,6 +16,8 @@ type Record struct {
 	// Last is the slot up to which control has dealt with every entry, and Site the one at which it filled that.
 	Last uint64 `json:",omitempty"`
 	Site uint64 `json:",omitempty"`
+	// Left has the sites at which this history filled slots before.
+	Left []Parting `json:",omitempty"`
 	// Pending are for the next slots. Each has taken effect, or is blank: it then holds the place of an order that waits for the bucket.
 	Pending []Order `json:",omitempty"`
 	// Void is set if the order in the last slot never took effect.
@@ -32,6 +34,24 @@ type Record struct {
 	Dropped   []Dropped  `json:",omitempty"`
 	// DroppedEdits are the numbers of the imports and replaces that an operator has dropped.
 	DroppedEdits []uint64 `json:",omitempty"`
+}
+
+// A Parting is where a history of control has left a site. Any later entry of that site's record is another history's.
+type Parting struct{ Site, Last uint64 }
+
+// Leaving returns what Left is once the history goes on at a site, having dealt with the entries up to a slot.
+func (r *Record) Leaving(site, last uint64) []Parting {
+	if site == r.Site {
+		return r.Left
+	}
+	left := slices.DeleteFunc(slices.Clone(r.Left), func(p Parting) bool { return p.Site == site })
+	return append(left, Parting{r.Site, last})
+}
+
+// Pass notes that control has filled a slot at a site.
+func (r *Record) Pass(slot, site uint64) {
+	r.Left = r.Leaving(site, slot-1)
+	r.Last, r.Site = slot, site
 }
 
 // A Farewell is the entry of a move, for the bucket that the cluster has left. A recovery from a node that lacks the move looks there.

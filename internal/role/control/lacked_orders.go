@@ -51,12 +51,9 @@ func lackedOf(view *cluster.View, entries []cluster.Order, recovers bool) (lacke
 			lacked = append(lacked, cluster.Order{ID: gap, Slot: gap, Unknown: true})
 		}
 		last = o.Slot
-		void := slices.ContainsFunc(entries, func(next cluster.Order) bool {
-			return next.VoidsLast && next.Slot == o.Slot+1 && next.Incarnation == o.Incarnation
-		})
 		inForce := slices.ContainsFunc(view.Record.Pending, func(p cluster.Order) bool { return p.ID == o.ID && !p.Blank() })
 		rival := o.Seal != nil && o.Incarnation != view.Incarnation && !recovers
-		if rival || !o.Blank() && !void && !inForce {
+		if rival || !o.Blank() && !o.VoidedBy(entries) && !inForce {
 			lacked = append(lacked, o)
 		}
 	}
@@ -143,7 +140,7 @@ func (d *draft) moveBucket(nonce uint64) []cluster.Edit {
 // passSeal drafts that control has dealt with the entries, and with the seal in the slot after them.
 func (d *draft) passSeal(entries, lacked []cluster.Order, seal cluster.Order, site uint64) {
 	r := &d.Record
-	r.Last, r.Site = seal.Slot, site
+	r.Pass(seal.Slot, site)
 	r.Void, r.Unread, r.Foreign = false, false, false
 	r.Pending = slices.DeleteFunc(slices.Clone(r.Pending), func(p cluster.Order) bool {
 		return p.Blank() || slices.ContainsFunc(entries, func(o cluster.Order) bool { return o.ID == p.ID })

@@ -187,7 +187,7 @@ func (l *leader) passSlot(d *draft, id uint64, void bool) error {
 		return errBusy // A commit whose outcome was unknown has passed it.
 	}
 	d.addFarewell(placed(d.view, r.Pending[0]))
-	r.Last, r.Site = r.Last+1, l.agent.Site()
+	r.Pass(r.Last+1, l.agent.Site())
 	r.Pending, r.Void = r.Pending[1:], void
 	r.Covers = r.Covers || len(d.view.Unheard()) == 0
 	return nil

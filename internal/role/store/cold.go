@@ -39,6 +39,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	estate := recovery.Estate{Agent: s.agent}
 	s.tier.Bequeath, s.tier.GivenUp = estate.Bequeath, estate.GivenUp
 	s.tier.Record = func() cluster.Record { return s.agent.View().Record }
+	s.tier.CheckDeletes = func() error { return s.tier.FindLackedDelete(s.agent.View, s.agent.Site()) }
 	rpc.HandleJSON(s.agent.Endpoint, rpc.KindRecord, s.serveRecord)
 	s.rollCalls = rollcall.Start(s.agent, current)
 	if s.agent.Identity.Has(cluster.Control) {
@@ -148,9 +149,7 @@ func (m *machine) coldHealth() cold.Health {
 	if !m.Leading() {
 		return cold.Health{}
 	}
-	health := m.keeper.Health()
-	health.Refused = health.Refused || m.mirror.Health().Refused || m.lateMirror.Health().Refused
-	return health
+	return m.keeper.Health().With(m.mirror.Health()).With(m.lateMirror.Health())
 }
 
 // describeReach reports a store that cannot reach the bucket. It does so for one that leads no group too, so that control gives it no

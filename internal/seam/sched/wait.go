@@ -130,3 +130,8 @@ func Parallel(rt Runtime, n, width int, job func(i int) error) error {
 	done.Wait(Forever)
 	return errors.Join(errs...)
 }
+
+// Together runs some jobs at the same time, and joins their errors.
+func Together(rt Runtime, jobs ...func() error) error {
+	return Parallel(rt, len(jobs), len(jobs), func(i int) error { return jobs[i]() })
+}

@@ -11,6 +11,12 @@ var orderBugs = []bug{
 	{"an order follows a move that a survivor cannot find", directed(trialFolder, "TestOrdersWaitUntilEverySurvivorWouldFindAMovedRecord"), []edit{
 		{"data/cluster/record.go", "return !f.Saved", "return false"},
 	}},
+	{"a copy uploads what a later delete has erased", directed(trialFolder, "TestDisksFromBeforeADeleteUploadNoPointsUntilItIsDropped"), []edit{
+		{"storage/objstore/lacked_deletes.go", "if deletes && !passed", "if false && deletes && !passed"},
+	}},
+	{"a sweep frees the name of a recent upload", directed(trialFolder, "TestAnAnsweredUploadThatComesAgainLeavesNoErasedValue"), []edit{
+		{"storage/cold/replays.go", "recent && hasPoints(o)", "recent && false"},
+	}},
 	{"a leader takes its predecessor's entry for a copy's", directed(trialFolder, "TestALeaderThatDiesWithinAnOrderNeedsNoOperator"), []edit{
 		{"role/control/record.go", "len(entries) == 1 && own(entries[0])", "len(entries) == 1 && own(entries[0]) && entries[0].Blank()"},
 	}},

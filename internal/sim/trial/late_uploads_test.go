@@ -113,3 +113,15 @@ func (p *poster) requireNoBlankAfter(wait time.Duration) {
 		return nil
 	}))
 }
+
+func TestAnAnsweredUploadThatComesAgainLeavesNoErasedValue(t *testing.T) {
+	inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+		var again func() error
+		p.eraseDuringUpload(func(put func() error) bool {
+			again = put
+			return false
+		})
+		p.requireRefused(again)
+		p.requireNoBlankAfter(10 * time.Minute)
+	}, expiredSoon)
+}

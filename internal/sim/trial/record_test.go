@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 func deleteOf(meter string, to int64) cluster.EditRequest {
@@ -363,4 +364,29 @@ func TestOrdersWaitUntilEverySurvivorWouldFindAMovedRecord(test *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDisksFromBeforeADeleteUploadNoPointsUntilItIsDropped(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.writeKept(router, "load", t.Now())
+		putBack := t.copyDisks()
+		t.eraseMeter(router, "kept")
+		uploads := 0
+		t.cold.Gateway = func(name string, _ func() error) bool {
+			if strings.HasSuffix(name, objstore.CopySuffix+".000000") {
+				uploads++
+			}
+			return false
+		}
+		putBack()
+		if t.Sleep(time.Minute); uploads > 0 {
+			test.Errorf("the old disks have made %d uploads", uploads)
+		}
+		t.dropsOrder = func(cluster.LackedOrder) bool { return true }
+		t.giveUp(router)
+		if t.Sleep(2 * time.Minute); uploads == 0 {
+			test.Error("nothing is uploaded once the delete is dropped")
+		}
+	}, func(s *cluster.Settings) { s.LateWindow, s.ColdBucket = time.Minute, 30*time.Second })
 }

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"io"
 
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
@@ -87,5 +88,6 @@ func firstRound(annexes []catalog.Annex) []catalog.Annex {
 
 // putCopy uploads one of a snapshot's files under the standing intent.
 func (k *Keeper) putCopy(l *objstore.Labour, hot objstore.Snapshot, copied catalog.Copy) error {
-	return l.PutFile(objstore.FileOfCopy(copied), k.intentStands, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
+	proceed := func() error { return cmp.Or(k.checkDeletesOnce(), k.intentStands()) }
+	return l.PutFile(objstore.FileOfCopy(copied), proceed, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
 }

@@ -24,18 +24,31 @@ type deletion struct {
 	newest objstore.Object
 }
 
-// remove takes a dead object's bytes out of the bucket. A flagged one is blanked, so that its name stays taken.
+// remove takes a dead object's bytes out of the bucket. It leaves a blank if the name has to stay taken.
 func (s *sweeper) remove(o objstore.Object, v *verdict) error {
 	b, newest := s.keeper.tier.Bucket.Bucket, v.held.newest
-	switch expired, flagged := o.Until <= v.by.RetainedFrom, v.held.flagged[o.Name]; {
-	case expired, newest.Name == "" && !flagged:
+	if o.Until <= v.by.RetainedFrom {
 		return b.Delete(o.Name)
-	case newest.Name == "":
-		return objstore.NotPut(bucket.Blank(b, o.Name))
-	case flagged:
-		return s.deleteDead(o, newest, func() error { return objstore.NotPut(bucket.BlankBeside(b, o.Name, newest.Name)) })
 	}
-	return s.deleteDead(o, newest, func() error { return bucket.DeleteBeside(b, o.Name, newest.Name) })
+	blank, free := func() error { return bucket.Blank(b, o.Name) }, func() error { return b.Delete(o.Name) }
+	if newest.Name != "" {
+		blank = func() error { return bucket.BlankBeside(b, o.Name, newest.Name) }
+		free = func() error { return bucket.DeleteBeside(b, o.Name, newest.Name) }
+	}
+	remove := func() error {
+		if !s.keepsName(o, v) {
+			return free()
+		}
+		err := blank()
+		if err != nil && !v.held.flagged[o.Name] {
+			return free() // A full bucket takes no blank, and only deletions can make room.
+		}
+		return objstore.NotPut(err)
+	}
+	if newest.Name == "" {
+		return remove()
+	}
+	return s.deleteDead(o, newest, remove)
 }
 
 // deleteDead removes an object whose time has not expired, if the bucket still has its newest segment.

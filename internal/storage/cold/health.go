@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -28,10 +29,20 @@ type Health struct {
 	// away says that the bucket belongs to another site than the Keeper's own, which is site.
 	away bool
 	site uint64
+	// outdated is the delete for which the last upload was put off, or nil.
+	outdated *objstore.LackedDelete
 	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
 	Refused bool
+	// blankRefused says the same of the settler.
+	blankRefused bool
 	// These are the last errors of looking for the mark, putting a manifest, and removing old versions.
 	reaching, writing, purging error
+}
+
+// With returns the health of a group's Keeper, with what its mirror has found.
+func (h Health) With(mirror Health) Health {
+	h.Refused, h.outdated = h.Refused || mirror.Refused, cmp.Or(h.outdated, mirror.outdated)
+	return h
 }
 
 // WrongBucket reports whether the bucket answered, and is not the cluster's.
@@ -73,6 +84,10 @@ func (h Health) Problems() (problems []cluster.Problem) {
 		add("bucket_rival", "This cluster has moved or is a copy, so it keeps what the other site may need in the bucket, even if that has expired or been erased. "+
 			"All is served. If it has moved for good, run `wattshed sites --cold-url URL --home %d`.", h.site)
 	}
+	if h.outdated != nil && h.outdated.Elsewhere {
+		add("bucket_rival", "This cluster uploads no points and makes none cold, since %v. If it has moved for good, and that delete was a drill's, "+
+			"run `wattshed sites --cold-url URL --home %d`.", h.outdated, h.outdated.Site)
+	}
 	if h.borrowers != "" {
 		add("bucket_rival", "Loans keep old objects in the bucket for %s, which was restored from it. All is served. A loan ends once "+
 			"its cluster has copied all. If that cluster is gone, end it with `wattshed loans --abandon`.", h.borrowers)
@@ -98,6 +113,7 @@ func (s *sharedHealth) update(change func(*Health)) {
 // Health returns what the Keeper last found of the bucket. It may be called from any task.
 func (k *Keeper) Health() (h Health) {
 	k.health.update(func(current *Health) { h = *current })
+	h.Refused = h.Refused || h.blankRefused && len(k.editor.Catalog().Unsettled) > 0
 	h.Undecided = len(k.Histories("")) > 0
 	return h
 }

@@ -76,6 +76,7 @@ type Keeper struct {
 	handoverEnded time.Duration
 	backlog       backlog
 	uploading     uint64 // the intent of the upload under way
+	unchecked     bool   // whether it has points, and has yet to look for deletes that the cluster lacks
 	answered      uint64 // the last intent that left no request on its way
 	copied        bool   // whether all of that upload's summaries were copied from other files
 	// firstLook holds the manifests that a new leader listed first. Its first manifest uses that listing instead of another, which helps a
@@ -89,6 +90,7 @@ type Keeper struct {
 	watchDue   time.Duration
 	lateDue    time.Duration // when new postings may next be copied
 
+	settler  settler
 	sweeper  sweeper
 	merger   merger
 	importer Importer

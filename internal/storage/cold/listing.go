@@ -20,8 +20,9 @@ type listing struct {
 	// dead are the objects that the sweep's catalog will never need, in the order of their names.
 	dead []objstore.Object
 	// flagged has the names of the objects whose upload may arrive again.
-	flagged       map[string]bool
-	expiredBlanks []objstore.Object
+	flagged map[string]bool
+	// blanks has those whose time has not expired, less the flags.
+	blanks, expiredBlanks []objstore.Object
 	// newest is the last object that was uploaded for any live segment. An older copy of the bucket that lacks part of a dead object's
 	// replacement lacks this object too.
 	newest objstore.Object
@@ -102,11 +103,14 @@ func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 }
 
 func (l *listing) addBlank(o objstore.Object, expired int64) {
-	if name, ok := o.Flags(); ok {
+	name, isFlag := o.Flags()
+	if isFlag {
 		l.flagged[name] = true
 	}
 	if o.Until <= expired {
 		l.expiredBlanks = append(l.expiredBlanks, o)
+	} else if !isFlag {
+		l.blanks = append(l.blanks, o)
 	}
 }
 

@@ -1,9 +1,14 @@
 package cold
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -46,7 +51,18 @@ func (k *Keeper) uploadsFor(e *catalog.Edit, until int64) (uploads []catalog.Upl
 	return uploads
 }
 
-// tidy ends the intent that a failed chore has left, and settles those of the Keeper's task that have fallen.
+// mostUnsettled bounds the fallen intents of one task, which would pile up while the bucket takes no uploads.
+const mostUnsettled = 16
+
+// settler closes the names of fallen intents in a task of its own. A new leader that did that before its first upload might
+// never get to one.
+type settler struct {
+	running atomic.Bool
+	// notBefore is the elapsed time until which it rests after a failure. Only the task that has set running uses it.
+	notBefore time.Duration
+}
+
+// tidy ends the intent that a failed chore has left, and begins to settle those of the Keeper's task that have fallen.
 func (k *Keeper) tidy() (bool, error) {
 	if k.catalog.Intent(k.task) != nil {
 		if _, err := k.editor.Propose(catalog.Edit{Kind: catalog.Abandon, Task: k.task, Settled: k.answered}); err != nil {
@@ -54,29 +70,50 @@ func (k *Keeper) tidy() (bool, error) {
 		}
 		k.catalog = k.editor.Catalog()
 	}
-	return false, k.settleFallen()
+	k.settleMeanwhile()
+	return false, nil
 }
 
-// settleFallen closes the names of the task's fallen intents to late requests. A sweep deletes their objects only after that.
-// No upload begins before it has succeeded, so the catalog's list stays short while the bucket is away.
-func (k *Keeper) settleFallen() error {
-	for _, fallen := range slices.Clone(k.catalog.Unsettled) {
-		if fallen.Task != k.task {
-			continue
+// fallen returns the intents of the Keeper's task that are not settled.
+func (k *Keeper) fallen() []catalog.Unsettled {
+	return slices.DeleteFunc(slices.Clone(k.catalog.Unsettled), func(u catalog.Unsettled) bool { return u.Task != k.task })
+}
+
+// settleMeanwhile starts the settler, if it has work and does not run.
+func (k *Keeper) settleMeanwhile() {
+	s, rt, fallen, rest := &k.settler, k.tier.Runtime, k.fallen(), k.ages.retry
+	if len(fallen) == 0 || k.catalog.SurvivedAt(k.editor.RebuiltAt()) != nil || !s.running.CompareAndSwap(false, true) {
+		return
+	}
+	if rt.Elapsed() < s.notBefore {
+		s.running.Store(false)
+		return
+	}
+	k.tier.enrol(k.editor.Writer)
+	rt.Go(func() {
+		defer s.running.Store(false)
+		err := sched.Parallel(rt, len(fallen), mostUnsettled, func(i int) error { return k.settle(fallen[i]) })
+		if err != nil {
+			s.notBefore = rt.Elapsed() + rest
 		}
-		if err := k.claim(); err != nil {
-			return err
-		}
-		for _, u := range fallen.Uploads {
-			name := objstore.SegmentName(k.folder, fallen.Stamp, u.Until) + u.Suffix
-			if err := k.tier.Settle(objstore.File{Name: name, Size: u.Bytes}); err != nil {
-				return err
-			}
-		}
-		// An Abandon with no task changes nothing else.
-		if err := k.edit(catalog.Edit{Kind: catalog.Abandon, Settled: fallen.Revision}); err != nil {
+		k.health.update(func(h *Health) { h.blankRefused = errors.Is(err, objstore.ErrNotPut) })
+	})
+}
+
+// settle closes the names of a fallen intent to late requests. A sweep deletes its objects only after that. Any task may call it.
+func (k *Keeper) settle(fallen catalog.Unsettled) error {
+	if err := objstore.Recognize(k.tier.Bucket.Bucket, k.clusterID, k.group.BucketNonce()); err != nil {
+		return err
+	}
+	for _, u := range fallen.Uploads {
+		name := objstore.SegmentName(k.folder, fallen.Stamp, u.Until) + u.Suffix
+		if err := k.tier.Settle(objstore.File{Name: name, Size: u.Bytes}); err != nil {
 			return err
 		}
 	}
-	return nil
+	// An Abandon with no task changes nothing else.
+	_, err := k.editor.Propose(catalog.Edit{Kind: catalog.Abandon, Settled: fallen.Revision})
+	return err
 }
+
+var errUnsettled = fmt.Errorf("%w: the names of %d earlier uploads have yet to be closed", objstore.ErrNotPut, mostUnsettled)

@@ -27,6 +27,8 @@ type sweeper struct {
 	nextAt time.Duration
 	ripe   *catalog.Catalog // that of the last sweep, or nil
 
+	replays replays
+
 	unconfirmed *deletion
 	unread      string // the dead object that the last sweep could not read
 }
@@ -126,6 +128,7 @@ func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 		return false, err
 	}
 	s.last = &listing{owners: held.owners, open: held.open, newest: held.newest}
+	s.replays.note(held.open, began)
 	if held.from == 0 && earlier.Revision > 0 {
 		s.wholeAt = began
 	}
@@ -165,7 +168,8 @@ func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 		}
 	}
 	timelines := slices.DeleteFunc(held.timelines, func(o objstore.Object) bool { return !v.deletesTimeline(o) })
-	for _, o := range slices.Concat(timelines, slices.DeleteFunc(held.expiredBlanks, v.waits)) {
+	blanks := slices.DeleteFunc(held.blanks, func(o objstore.Object) bool { return s.keepsName(o, v) })
+	for _, o := range slices.Concat(timelines, slices.DeleteFunc(append(blanks, held.expiredBlanks...), v.waits)) {
 		if err := k.tier.Bucket.Delete(o.Name); err != nil {
 			return false, err
 		}

@@ -216,16 +216,22 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 			return err
 		}
 	}
-	if err := k.settleFallen(); err != nil {
-		return err
+	if len(k.fallen()) >= mostUnsettled {
+		return errUnsettled
+	}
+	if k.Health().outdated != nil { // The upload would fail only after much work.
+		if err := k.checkDeletes(); err != nil {
+			return err
+		}
 	}
 	if edit.Intent, err = k.commit(k.intend(edit, until)); err != nil {
 		return err
 	}
-	k.uploading = edit.Intent
+	k.settleMeanwhile() // A new leader's intent is what makes its predecessor's fall.
+	k.uploading, k.unchecked = edit.Intent, len(k.uploadsFor(edit, until)) > 0
 	defer func() { k.uploading = 0 }()
 	if k.firstLook != nil { // That listing would be stale by the time of the first upload.
-		if _, err := k.publish(); err != nil {
+		if err := k.beforePut(); err != nil {
 			return err
 		}
 	}
@@ -293,10 +299,36 @@ func (k *Keeper) intentStands() error {
 // beforePut is called before each object of an upload. It fails if the intent has fallen, and puts any manifest that is due, so that
 // manifests keep coming and the first precedes any data.
 func (k *Keeper) beforePut() error {
-	if err := k.intentStands(); err != nil || k.tier.Runtime.Elapsed() < k.published.restUntil {
+	if err := k.intentStands(); err != nil {
 		return err
 	}
-	_, err := k.publish()
+	if k.tier.Runtime.Elapsed() < k.published.restUntil {
+		return k.checkDeletesOnce()
+	}
+	return sched.Together(k.tier.Runtime, k.checkDeletesOnce, func() error { _, err := k.publish(); return err })
+}
+
+// checkDeletesOnce is checkDeletes for the first object of an upload that has points.
+func (k *Keeper) checkDeletesOnce() (err error) {
+	if k.unchecked {
+		err = k.checkDeletes()
+		k.unchecked = err != nil
+	}
+	return err
+}
+
+// checkDeletes fails if the bucket records a delete that the cluster lacks, as when this is a copy of its disks from before that. Once
+// an upload's first object is there, no such delete can end without seeing it.
+func (k *Keeper) checkDeletes() error {
+	if k.tier.CheckDeletes == nil {
+		return nil
+	}
+	err := k.tier.CheckDeletes()
+	k.health.update(func(h *Health) {
+		if lacked, _ := errors.AsType[*objstore.LackedDelete](err); lacked != nil || err == nil {
+			h.outdated = lacked
+		}
+	})
 	return err
 }
 

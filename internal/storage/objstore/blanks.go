@@ -7,13 +7,18 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
 // An upload that got no answer may arrive at any later time. An object with points is therefore put only if its name is free, and
 // a name that such an upload may bear is never free again until its time expires. Two kinds of empty object, or blank, see to that.
-// One takes the name itself. The other is a flag beside an object, and has a sweep blank that object in place of deleting it.
+// One takes the name itself. The other is a flag beside the name, and tells a sweep to leave that blank and not free.
+
+// ReplayWindow outlasts the signature of an upload. A service takes that for 15 minutes on either side of its date, and a proxy may
+// deliver even an answered upload again until then. So no name is freed sooner.
+const ReplayWindow = 40 * time.Minute
 
 const flagSuffix = ".late"
 
@@ -74,21 +79,20 @@ func (t *Store) Settle(f File) error {
 	return nil
 }
 
-// settleName takes a name with a blank if it is free, and otherwise flags the object.
-func (t *Store) settleName(name string) (blank bool, _ error) {
-	err := t.Bucket.PutNew(name, nil)
-	if !errors.Is(err, bucket.ErrExists) {
+// settleName flags a name, and takes it with a blank if it is free.
+func (t *Store) settleName(name string) (blank bool, err error) {
+	if err := t.flag(name); err != nil {
+		return false, err
+	}
+	if err = t.Bucket.PutNew(name, nil); !errors.Is(err, bucket.ErrExists) {
 		return true, err
 	}
 	err = t.Bucket.List(name, func(listed string, size int64) error {
 		blank = listed == name && size == 0
 		return ErrFound
 	})
-	switch {
-	case !errors.Is(err, ErrFound):
+	if !errors.Is(err, ErrFound) {
 		return false, cmp.Or(err, fmt.Errorf("%s has gone while it was being settled", name))
-	case blank:
-		return true, nil
 	}
-	return false, t.flag(name)
+	return blank, nil
 }

@@ -2,6 +2,7 @@ package coldtest
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"strings"
 
@@ -18,6 +19,14 @@ type Versioned struct {
 func (v *Versioned) Delete(name string) error {
 	v.Deleted, v.Hidden = append(v.Deleted, name), append(v.Hidden, name)
 	return v.Bucket.Delete(name)
+}
+
+// Put hides the object that a blank replaces.
+func (v *Versioned) Put(name string, data io.Reader, size int64) error {
+	if size == 0 && v.ReadAt(name, make([]byte, 1), 0) == nil {
+		v.Deleted, v.Hidden = append(v.Deleted, name), append(v.Hidden, name)
+	}
+	return v.Bucket.Put(name, data, size)
 }
 
 func (*Versioned) KeepsVersions() bool { return true }

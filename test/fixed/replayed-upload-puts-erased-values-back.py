@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""A gateway delivers an upload again long after it has passed on the answer, and erased values are back in the bucket.
+"""A gateway delivers an upload again after it has passed on the answer.
 
 Steps: a reading is imported, and every upload is answered. Its meter is deleted, and the delete is `done`. The gateway then repeats the
 upload of the imported segment (the trigger).
 Expected: no object of that segment has any bytes.
-Got: the object is back until the next whole sweep. Only a name whose upload went unanswered stays taken.
 """
 import glob
 from rig import *

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""Copies of a cluster's disks from before a delete run on its bucket with no `--drill`, and put the erased values there.
+"""Copies of a cluster's disks from before a delete run on its bucket with no `--drill`.
 
 Steps: the disks are copied while some points are hot. The original erases a meter, and the delete is `done`. The copies then run at other
 addresses (the trigger), as a drill or the other side of a recovery may.
-Expected: the copies add no segment with that meter to the bucket.
-Got: they make its points cold, and the delete still says `done`.
+Expected: the copies add no points to the bucket, and their status says why.
 """
 import glob
 from rig import *
@@ -19,7 +18,7 @@ def case() -> tuple[bool, str]:
         return c.get("/v1/edits")[1]["edits"][0]["state"]
 
     def segments() -> set[str]:
-        return set(glob.glob(c.cold.dir + "/**/*.sum.*", recursive=True))
+        return set(glob.glob(c.cold.dir + "/**/*.000000", recursive=True))
 
     assert c.cli("delete --yes --meter a01")[0] == 0 and soon(lambda: state() == "done", 100)
     before, copy = segments(), Cluster(net=2, cold=c.cold, start=False)
@@ -27,9 +26,10 @@ def case() -> tuple[bool, str]:
         os.rename(old.dir + ".old", n.dir)
         n.start()
     is_cold = soon(lambda: any("end" in row for row in copy.read(prefix="a01")[2].get("rows", [])), 50 * TRIGGER)
-    added = segments() - before
+    added = {name for name in segments() - before if os.path.getsize(name)}
+    assert not TRIGGER or is_cold or "an order that it lacks" in str(copy.status()), copy.status()
     assert c.read(prefix="a01")[2]["rows"] == [], "the cluster's own reads show the meter"
-    return not (is_cold and added), f"the copy has made the meter cold: {is_cold}; it has added {len(added)} objects, and the delete is {state()}"
+    return not is_cold and not added, f"the copy has made the meter cold: {is_cold}; it has added {len(added)} objects, and the delete is {state()}"
 
 
 run(case)

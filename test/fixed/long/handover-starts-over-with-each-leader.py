@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Points stay hot while the cold store takes 1.5 s for each request, and a group's leader is restarted every 14 s.
+"""The cold store takes 1.5 s for each request, and a group's leader is restarted every 14 s.
 
-They should be cold within 150 s. A new leader takes a smaller piece than the last, so that even one that does not last makes progress.
-But it first settles the names of the last leader's upload (internal/storage/cold/settle.go), and then has no time for the smallest piece.
+Its points should be cold within 150 s. A new leader takes a smaller piece than the last, so that even one that does not last makes progress.
+It must settle the names of the last leader's upload beside that, or it has no time for the smallest piece.
 TRIGGER=0 restarts no leader.
 """
 import glob
