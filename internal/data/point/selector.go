@@ -58,6 +58,8 @@ type Selector struct {
 	Bulk bool
 	// Wait, if set, is given each of the scan's waits for the cold store or a disk to run, on the task that reads the cursor.
 	Wait func(wait func())
+	// AwaitFetch, if set, returns once the scan may begin a read of about so many bytes in the cold store. Any task may call it.
+	AwaitFetch func(bytes int64)
 	// Milestones lets a cursor that has read much without a row say how far it has come. It then yields a piece whose only time is
 	// Milestone and whose columns are empty. No row of an earlier meter follows that.
 	Milestones bool

@@ -151,6 +151,7 @@ func (a *Answer) Close() {
 // begin ties the answer's calls to its context, and sets what Close has to release.
 func (a *Answer) begin() {
 	a.calls.Reader, a.codec = a.reader, rowCodecs.Get().(*rowCodec)
+	a.calls.answered = a.noteProgress
 	a.fetcher.answer, a.fetcher.signal = a, a.reader.rt.NewSignal()
 	untie := context.AfterFunc(a.ctx, a.calls.abandon)
 	a.release = func() {

@@ -26,6 +26,8 @@ const (
 // calls makes one answer's calls for pages, and withdraws those that are open when the answer ends.
 type calls struct {
 	*Reader
+	// answered is called when a store has given a page, or has said that it is at work on one.
+	answered func()
 	// arrivals counts the pages that have come.
 	arrivals atomic.Int64
 	// dispensable is set if the answer only serves another, which can do without it.
@@ -42,7 +44,7 @@ type openCall struct {
 }
 
 // page returns a page, and how long ago its store took the call. It asks again while the page is pending, and while the store has no
-// place for it. A large answer that has begun waits for as long as the query may take.
+// place for it. A large answer waits for as long as the query may take.
 func (c *calls) page(group timeline.GroupID, s priority, request []byte, query sched.Deadline) (reply []byte, took time.Duration, err error) {
 	call, l, taken := openCall{group, c.rt.Rand()}, callClass{group, s.class}, c.rt.Elapsed()
 	c.silences.called(askee{group, s.needsBucket()}, taken)
@@ -56,7 +58,7 @@ func (c *calls) page(group timeline.GroupID, s priority, request []byte, query s
 		forPage = forPlace
 	}
 	// A small cold call keeps its place while the bucket answers, so a burst of those takes longer to pass.
-	if s.spent == 0 && (s.large || !s.cold) {
+	if s.spent == 0 && !s.large && !s.cold {
 		forPlace = sched.After(c.rt, min(admissionTimeout, query.Left()))
 	}
 	for err = errFull; c.awaitGap(l, forPlace); {
@@ -96,6 +98,9 @@ func (c *calls) attempt(call openCall, message [][]byte, timeout time.Duration, 
 	for ; ; timeout = min(pageTimeout, query.Left()) {
 		sent, congested, arrivals := c.rt.Elapsed(), c.agent.Congested(), c.arrivals.Load()
 		reply, err := c.agent.CallGroup(call.group, rpc.KindQuery, timeout, message...)
+		if err == nil {
+			c.answered()
+		}
 		// A store is not at fault for a silence while its own pages, or those of other stores, have filled the link.
 		crowdedOut := rpc.CodeOf(err) == rpc.Unavailable &&
 			(c.rt.Elapsed()-sent > timeout+leastProgress || c.agent.Congested() > congested && c.arrivals.Load() > arrivals)

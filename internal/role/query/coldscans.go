@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 // A scan of the cold tier reads megabytes ahead, which may be many pages' worth. So a store keeps it when a page ends, and the
 // request for the next page goes on with it. That only saves work: a page whose scan is gone opens another.
 
 const (
-	// All of a store's cold scans share readAheadMemory. Those of large answers leave smallReadAhead of it free.
-	readAheadMemory, smallReadAhead = 192 << 20, 48 << 20
 	// A scan can use up to mostReadAhead. The first page of a range of ids, which is short, takes only firstReadAhead.
 	mostReadAhead, firstReadAhead = 16 << 20, 1 << 20
 	// A meter's summaries come from the bucket with those of up to tileMeters.
@@ -28,7 +27,9 @@ type coldScan struct {
 	tiers
 	pending []point.Selector // what is left to open
 	bytes   int              // of read-ahead that it has been granted
+	from    *readAhead       // which granted them
 	reader  atomic.Pointer[pager]
+	payer   atomic.Pointer[Call]
 
 	// These are set while it is kept.
 	key   string
@@ -54,63 +55,94 @@ type readAheadNeed struct {
 	large       bool
 }
 
-// coldScans grants read-ahead, and keeps scans between pages. The zero value is ready for use.
-type coldScans struct {
-	small, large queue
+// awaitFetch has the call that read the scan last pay for a read, which may be one ahead for the next page.
+func (s *coldScan) awaitFetch(bytes int64) { s.payer.Load().awaitFetch(bytes) }
 
-	mu      sync.Mutex
-	granted int // bytes
-	holders int
-	kept    []*coldScan // oldest first
+// readAhead is the memory of the cold scans of small answers, or of large ones.
+type readAhead struct {
+	queue
+	budget  *admit.Budget
+	holders int // the mutex of coldScans guards this
 }
 
-// offer returns what one more scan would get, and whether that is free. The scans then come to about equal shares. It needs the mutex.
-func (c *coldScans) offer(a readAheadNeed) (bytes int, free bool) {
-	all := readAheadMemory
+// offer returns what one more scan would get. The scans then come to about equal shares.
+func (r *readAhead) offer(a readAheadNeed) int {
+	free := int(r.budget.Free())
+	all := free + int(r.budget.Used())
+	return min(max(a.least, min(a.most, all/2/(r.holders+1), free/4)), max(1, all/2))
+}
+
+// coldScans grants read-ahead, and keeps scans between pages.
+type coldScans struct {
+	small, large readAhead
+
+	mu   sync.Mutex
+	kept []*coldScan // oldest first
+}
+
+func (c *coldScans) memoryFor(a readAheadNeed) *readAhead {
 	if a.large {
-		all -= smallReadAhead
+		return &c.large
 	}
-	bytes = min(max(a.least, min(a.most, all/2/(c.holders+1), (all-c.granted)/4)), all/2)
-	return bytes, c.granted+bytes <= all
+	return &c.small
 }
 
 // grant waits until the scan has its read-ahead. Kept scans are closed to make room.
 func (c *coldScans) grant(s *coldScan, a readAheadNeed, call *Call) error {
 	c.release(s)
-	q := &c.small
-	if a.large {
-		q = &c.large
-	}
-	return q.await(call.rt, call.place, func() bool {
+	from := c.memoryFor(a)
+	return from.await(call.rt, call.place, func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		bytes, free := c.offer(a)
-		for ; !free && len(c.kept) > 0; bytes, free = c.offer(a) {
-			// Answers take turns, so the scan that was kept last is the last to be wanted again.
-			victim := len(c.kept) - 1
-			if c.kept[0].ticks >= staleTicks {
-				victim = 0
+		bytes := from.offer(a)
+		for ; !from.budget.Take(admit.Nobody, int64(bytes), 0); bytes = from.offer(a) {
+			if !c.makeRoom(from) {
+				return false
 			}
-			c.drop(victim)
 		}
-		if free {
-			s.bytes, c.granted, c.holders = bytes, c.granted+bytes, c.holders+1
-		}
-		return free
+		s.bytes, s.from = bytes, from
+		from.holders++
+		return true
 	}, call.unwanted)
+}
+
+// makeRoom closes one of the kept scans whose memory would help, and reports whether there was any. It needs the mutex.
+func (c *coldScans) makeRoom(in *readAhead) bool {
+	victim := -1
+	for i, s := range c.kept {
+		// Answers take turns, so the scan that was kept last is the last to be wanted again.
+		if s.from == in || in == &c.small {
+			if victim = i; s.ticks >= staleTicks {
+				break
+			}
+		}
+	}
+	if victim >= 0 {
+		c.drop(victim)
+	}
+	return victim >= 0
 }
 
 // drop closes a kept scan. It needs the mutex.
 func (c *coldScans) drop(i int) {
 	c.kept[i].close()
-	c.granted, c.holders = c.granted-c.kept[i].bytes, c.holders-1
+	c.kept[i].giveBack()
 	c.kept = slices.Delete(c.kept, i, i+1)
+}
+
+// giveBack needs the mutex of coldScans.
+func (s *coldScan) giveBack() {
+	if s.from != nil {
+		s.from.budget.Give(admit.Nobody, int64(s.bytes))
+		s.from.holders--
+		s.bytes, s.from = 0, nil
+	}
 }
 
 // release takes back the read-ahead of a scan that has no cursor open.
 func (c *coldScans) release(s *coldScan) {
-	if s.bytes > 0 {
-		c.change(func() { s.bytes, c.granted, c.holders = 0, c.granted-s.bytes, c.holders-1 })
+	if s.from != nil {
+		c.change(s.giveBack)
 	}
 }
 
@@ -138,7 +170,7 @@ func (c *coldScans) resume(key string, a readAheadNeed) *coldScan {
 		return nil
 	}
 	s := c.kept[i]
-	if share, _ := c.offer(a); s.bytes > tolerance*share || tolerance*s.bytes < share {
+	if share := c.memoryFor(a).offer(a); s.bytes > tolerance*share || tolerance*s.bytes < share {
 		c.drop(i)
 		return nil
 	}
@@ -161,7 +193,7 @@ func (c *coldScans) age() {
 func (c *coldScans) any() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.holders > 0
+	return c.small.holders+c.large.holders > 0
 }
 
 // budgeted is a page's Source, whose cold scans wait for their read-ahead.
@@ -187,6 +219,7 @@ func openGranted[T any](p *pager, sel point.Selector, open func(point.Selector) 
 		return Failing[T](err)
 	}
 	sel.ReadAhead, sel.Bulk, sel.Stopped, sel.Wait = p.cold.bytes, p.req.large, p.cold.stopped, p.cold.wait
+	sel.AwaitFetch = p.cold.awaitFetch
 	if p.req.large {
 		// Most groups' first pages are short, and their next are not needed for long.
 		sel.FirstRead = tileMeters * p.req.pageBytes * p.storedPerRow()
@@ -238,6 +271,7 @@ func (p *pager) beginCold() {
 		p.cold = newColdScan(p.pending)
 	}
 	p.cold.reader.Store(p)
+	p.cold.payer.Store(p.Call)
 }
 
 // endCold keeps the page's scan if the page is sound, and the next will go on with it.

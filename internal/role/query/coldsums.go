@@ -40,6 +40,7 @@ func (p *pager) addUpCold(cold point.Selector) (sums *block.Sums, err error) {
 		return nil, err
 	}
 	cold.ReadAhead, cold.Bulk, cold.Wait = p.cold.bytes, p.req.large, p.awaitCold
+	cold.AwaitFetch = p.awaitFetch
 	steps := 0
 	sums = block.NewSums(cold.Fields, cold.Skip, cold.Steps, func(int) error {
 		p.job.Yield()

@@ -218,7 +218,7 @@ func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeou
 			accounts[i].rest.Merge(rest)
 		}
 	}}
-	a, err := b.answer.reader.open(b.answer.ctx, q, program{op: opSumByMeter, survey: s})
+	a, err := b.answer.reader.open(b.answer.inner(), q, program{op: opSumByMeter, survey: s})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package query
 
-import "github.com/veltra-grid/wattshed/internal/data/point"
+import (
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
+)
 
 // LimitWork makes the later pages of large answers end after so much work.
 func (r *Reader) LimitWork(rows int) { r.pageWork = rows }
@@ -15,7 +18,7 @@ func LargeCall(id uint64, spent int64) []byte {
 }
 
 // TakeMemory leaves a store none of the memory that its pages share.
-func (s *Server) TakeMemory() { s.memory.Acquire(stepMemory, 0) }
+func (s *Server) TakeMemory() { s.sums.Take(admit.Nobody, s.sums.Free(), 0) }
 
 const WireVersion = wireVersion
 

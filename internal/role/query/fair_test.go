@@ -1,8 +1,10 @@
 package query_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -137,7 +140,7 @@ func TestABulkReadByShortStepsReadsLittleForItsFirstPage(t *testing.T) {
 	}
 }
 
-func TestOverloadRefusesBulkQueriesBeforeAnyPageAndAdmitsOthers(t *testing.T) {
+func TestBulkQueriesThatStandStillGetAnotherRefusedBeforeAnyPage(t *testing.T) {
 	c, pages := fleet(1), 0
 	simulated(t, c, func(w *sim.World, reader *query.Reader) {
 		c.DuringPage = func(timeline.GroupID) { pages++ }
@@ -148,7 +151,7 @@ func TestOverloadRefusesBulkQueriesBeforeAnyPageAndAdmitsOthers(t *testing.T) {
 		w.Sleep(time.Minute)
 		before, began := pages, w.Elapsed()
 		_, err = reader.Run(t.Context(), allTime)
-		if took := w.Elapsed() - began; open <= 64 || rpc.CodeOf(err) != rpc.Overloaded || pages != before || took > time.Second {
+		if took := w.Elapsed() - began; open <= 64 || rpc.CodeOf(err) != rpc.Overloaded || pages != before || took > 2*time.Second {
 			t.Errorf("beside %d bulk queries, another took %d pages and %v: %v", open, pages-before, took, err)
 		}
 		history := allTime
@@ -157,6 +160,94 @@ func TestOverloadRefusesBulkQueriesBeforeAnyPageAndAdmitsOthers(t *testing.T) {
 		if n, err := countRows(reader.Run(t.Context(), history)); n != 400 || err != nil {
 			t.Errorf("one meter's history gave %d rows: %v", n, err)
 		}
+	})
+}
+
+// small returns a Reader in a router of 128 MiB, in which few large queries fit.
+func small(w *sim.World, c *querytest.Cluster) (*query.Reader, *admit.Budget) {
+	reader, memory := query.NewReader(w, networked{c, w}), admit.NewMemory(w, 128<<20, false, true)
+	reader.Within(memory, nil)
+	return reader, memory.Queries
+}
+
+func TestBulkQueriesThatFindNoRoomAreAllAnsweredInTurn(t *testing.T) {
+	c := fleet(1)
+	simulated(t, c, func(w *sim.World, _ *query.Reader) {
+		reader, memory := small(w, c)
+		c.DuringPage = func(timeline.GroupID) { w.Sleep(3 * time.Second) }
+		q, begun := allTime.Grouped(plan.Group{ByMeter: true}, plan.Summary{}), []int(nil)
+		q.Keys.End = "m0100"
+		_ = sched.Parallel(w, 64, 64, func(i int) error {
+			w.Sleep(time.Duration(i) * 100 * time.Millisecond)
+			answer, err := reader.Run(t.Context(), q)
+			begun = append(begun, i)
+			if n, err := countRows(answer, err); n != 100 || err != nil {
+				t.Errorf("query %d gave %d rows: %v", i, n, err)
+			}
+			return nil
+		})
+		if late := slices.Index(begun, 63); late < 56 || w.Elapsed() < 20*time.Second || memory.Used() != 0 {
+			t.Errorf("they began in the order %v, took %v, and left %d bytes in use", begun, w.Elapsed(), memory.Used())
+		}
+	})
+}
+
+func TestQueriesThatAllOutgrowTheirMemoryFinishOneAfterAnother(t *testing.T) {
+	c := fleet(1)
+	simulated(t, c, func(w *sim.World, _ *query.Reader) {
+		reader, memory := small(w, c)
+		reader.LimitPages(1 << 10)
+		c.DuringPage = func(timeline.GroupID) { w.Sleep(time.Second) }
+		q, most := allTime, int64(0)
+		q.Keys.End = "m0015"
+		_ = sched.Parallel(w, 4, 4, func(i int) error {
+			answer, err := reader.Run(t.Context(), q)
+			for reserved := 0; reserved < 11 && err == nil; reserved++ {
+				_, err = answer.Next()
+				err, most = cmp.Or(err, answer.Reserve(1<<20)), max(most, memory.Used())
+			}
+			if _, err := countRows(answer, err); err != nil {
+				t.Errorf("query %d ended with %v", i, err)
+			}
+			return nil
+		})
+		if most > memory.Ceiling() || memory.Used() != 0 {
+			t.Errorf("up to %d bytes of %d were in use, and %d still are", most, memory.Ceiling(), memory.Used())
+		}
+	})
+}
+
+func TestHundredsOfListsHoldUpNoQueryForOneMeter(t *testing.T) {
+	c := fleet(1)
+	simulated(t, c, func(w *sim.World, _ *query.Reader) {
+		reader, begun, most := query.NewReader(w, networked{c, w}), 0, 0
+		one := plan.Plan{Scan: point.Selector{Meters: []string{"m0007"}, From: begin, To: begin + second}}
+		list := one
+		for i := range 50 {
+			list.Meters = append(list.Meters, fmt.Sprintf("m%04d", 10+i))
+		}
+		listing := true
+		c.DuringPage = func(timeline.GroupID) {
+			if begun++; listing {
+				most = max(most, begun)
+				w.Sleep(50 * time.Millisecond)
+			}
+			begun--
+		}
+		for range 300 {
+			w.Go(func() {
+				if n, err := countRows(reader.Run(t.Context(), list)); n != 51 || err != nil {
+					t.Errorf("a list gave %d rows: %v", n, err)
+				}
+			})
+		}
+		w.Sleep(20 * time.Millisecond)
+		began := w.Elapsed()
+		listing = false
+		if n, err := countRows(reader.Run(t.Context(), one)); n != 1 || err != nil || w.Elapsed()-began > 10*time.Millisecond || most != 8 {
+			t.Errorf("beside %d begun lists, one meter gave %d rows in %v: %v", most, n, w.Elapsed()-began, err)
+		}
+		w.Sleep(time.Minute)
 	})
 }
 

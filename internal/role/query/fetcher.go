@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -32,7 +33,7 @@ type fetcher struct {
 	// ahead holds the streams that may be fetched before they are needed, by the position of their next page.
 	ahead []*pages
 	// own is the bytes for pages that the answer was admitted with, and ownUsed how many of them are in use. borrowed
-	// is what it has from the router's loans.
+	// is what it has borrowed to read ahead.
 	own, ownUsed, borrowed int
 	streams                int // that have pages left to fetch
 	inFlight               int // the bytes that the open calls may bring
@@ -69,7 +70,7 @@ func (f *fetcher) resize(streams, bytes int) {
 func (f *fetcher) enlarge(bytes int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.priority.large, f.own = true, bytes
+	f.priority.large, f.priority.list, f.own = true, false, bytes
 }
 
 // sift lets the stores leave rows out of the pages that are asked for from now on.
@@ -124,7 +125,7 @@ func (f *fetcher) portion(first bool) int {
 
 // fill starts the calls that there is room for. Each stream sets aside one more page before those behind it may borrow.
 func (f *fetcher) fill() {
-	credit := f.answer.reader.loans.limit() - f.borrowed
+	credit := f.answer.reader.shares.loanLimit() - f.borrowed
 	for i, p := range f.ahead {
 		bytes := min(p.allowance, f.portion(i == 0))
 		switch {
@@ -133,7 +134,7 @@ func (f *fetcher) fill() {
 		case p.fetching:
 		case f.ownUsed+bytes <= f.own && (i == 0 || p.held+bytes <= f.share()):
 			f.start(p, f.charge(room{bytes: bytes}))
-		case bytes <= credit && f.answer.reader.loans.take(bytes):
+		case bytes <= credit && f.answer.reader.shares.ahead.Take(admit.Nobody, int64(bytes), 0):
 			credit -= bytes
 			f.start(p, f.charge(room{bytes, true}))
 		}
@@ -162,7 +163,7 @@ func (f *fetcher) refund(p *pages, r room) {
 	p.held -= r.bytes
 	f.charge(room{-r.bytes, r.borrowed})
 	if r.borrowed && !f.closed {
-		f.answer.reader.loans.give(r.bytes)
+		f.answer.reader.shares.ahead.Charge(admit.Nobody, -int64(r.bytes))
 	}
 }
 
@@ -174,7 +175,7 @@ func (f *fetcher) start(p *pages, r room) {
 	if priority.spent > 0 && priority.large {
 		p.req.work = min(pageGrowth*p.req.work, f.answer.reader.pageWork)
 		req.work = p.req.work
-		req.farBytes = max(leastPageBytes, f.share()+f.answer.reader.loans.limit()/4/max(1, f.streams))
+		req.farBytes = max(leastPageBytes, f.share()+f.answer.reader.shares.loanLimit()/4/max(1, f.streams))
 	}
 	if !p.partial {
 		req.sieve, req.shared = f.sieve, firstRanges(rangesFrom(f.shared, req.resume.meter), maxShared)
@@ -254,5 +255,5 @@ func (f *fetcher) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.closed = true
-	f.answer.reader.loans.give(f.borrowed)
+	f.answer.reader.shares.ahead.Give(admit.Nobody, int64(f.borrowed))
 }

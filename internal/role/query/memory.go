@@ -1,29 +1,26 @@
 package query
 
 import (
-	"sync/atomic"
+	"context"
+	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// Small and large queries take their memory from separate pools, so no number of large ones shuts out a small one. A large query
-// is admitted with only what it needs to get on. It borrows more to read ahead, and repays that page by page.
+// A query is admitted with only the memory that it needs to get on. It grows as its rows require, and a large one borrows more to
+// read ahead, which it repays page by page. A large query that finds no room waits its turn, before any store has worked for it.
 
 const (
-	// These are shared by all the queries of a router. The first two bound how many run at once.
-	smallMemory, largeMemory, aheadMemory = 128 << 20, 320 << 20, 96 << 20
-	// The cold store may hang, so the queries that need it get only these parts of the first two. Of one query's large memory only
-	// the first coldCounted counts, so that it may still grow to queryMemory while its pages come.
-	coldSmallMemory, coldLargeMemory, coldCounted = 96 << 20, 192 << 20, 96 << 20
-	// queryMemory is the most that one query may take, and streamMemory the most of that for its streams.
-	queryMemory, streamMemory = 240 << 20, 64 << 20
-	// admissionTimeout is how long a query waits for memory before it is refused. A bulk one waits only bulkTimeout, since those that
-	// hold its memory run for long.
-	admissionTimeout, bulkTimeout = 2 * time.Second, 500 * time.Millisecond
-	// spareBytes is what a query has for Reserve from the start.
-	spareBytes = 128 << 10
+	// mostStreamMemory is the most that one answer takes for its streams, and mostAhead the most that it borrows.
+	mostStreamMemory, mostAhead = 64 << 20, 96 << 20
+	// admissionTimeout is how long a small query waits for memory. A large one waits for as long as those that hold it get on, and is
+	// refused once they have stood still that long.
+	admissionTimeout = 2 * time.Second
+	// spareBytes is what a query has for Reserve from the start, and growthStep the least that it takes beyond that.
+	spareBytes, growthStep = 128 << 10, 1 << 20
 
 	// A small query's first pages share maxPageBytes. Each has from minPageBytes to smallPageBytes, which holds one meter's week.
 	smallPageBytes, minPageBytes = 192 << 10, 16 << 10
@@ -33,47 +30,49 @@ const (
 	boundBytes = 16
 )
 
-// headroom is how much of largeMemory a new query must leave free: for those that have begun to grow, and for middling ones.
-var headroom = [...]int{middling: 32 << 20, bulk: 96 << 20}
-
-// coldHeadroom is the same for coldLargeMemory.
-var coldHeadroom = [...]int{bulk: 32 << 20}
-
 var errRouterFull = rpc.Errorf(rpc.Overloaded, "this router is running as many queries as its memory, or the token's share of it, allows; ask again")
 
 // memory is what an answer holds of its router's, in bytes.
 type memory struct {
-	small, large, coldSmall, coldLarge int // taken from those pools
-	// used is how much of that memory the answer needs, and streams is the part of used that is for its streams.
+	// used is how much its own task needs, and streams is the part of that which is for its streams.
 	used, streams int
 	expected      int // the query's Memory
+
+	// The tasks that fetch a report's pages add to its cells, so a mutex guards the rest.
+	mu                  sync.Mutex
+	from                *share // in which it was admitted
+	start, grown, whole int    // taken from that share, and from those of the same names
+	needed              int
+	freed               bool
 }
 
-// loans lends aheadMemory to large answers, in equal shares.
-type loans struct{ lent, borrowers atomic.Int64 }
+type innerKey struct{}
 
-func (l *loans) limit() int { return aheadMemory / int(max(1, l.borrowers.Load())) }
+// inner returns the context for a query that this answer needs. That must not queue behind others which wait for this one to end.
+func (a *Answer) inner() context.Context { return context.WithValue(a.ctx, innerKey{}, true) }
 
-func (l *loans) take(bytes int) bool {
-	if l.lent.Add(int64(bytes)) > aheadMemory {
-		l.give(bytes)
-		return false
+// shareFor returns the share in which the answer begins, if it is of that size.
+func (a *Answer) shareFor(size size) *share {
+	switch s := a.reader.shares; {
+	case size >= middling && a.ctx.Value(innerKey{}) != nil:
+		return &s.growth
+	case a.needsBucket():
+		return &s.cold[size]
+	default:
+		return &s.hot[size]
 	}
-	return true
 }
-
-func (l *loans) give(bytes int) { l.lent.Add(-int64(bytes)) }
-
-func (a *Answer) patience() time.Duration { return min(admissionTimeout, a.deadline.Left()) }
 
 // runBytes is the most that a decoded run takes.
 func (a *Answer) runBytes() int { return runRows(len(a.Fields)) * 8 * (2 + 4*len(a.Fields)) }
 
-// streamBytes returns the memory for pageBytes of pages and the requests of n streams. It is capped at streamMemory,
+// streamBytes returns the memory for pageBytes of pages and the requests of n streams. It is capped,
 // since hundreds of requests are never all in flight.
 func (a *Answer) streamBytes(n, pageBytes int) int {
-	return min(streamMemory, n*boundBytes*len(a.steps.bounds)+pageBytes)
+	return min(a.streamMemory(), n*boundBytes*len(a.steps.bounds)+pageBytes)
 }
+
+func (a *Answer) streamMemory() int { return min(mostStreamMemory, a.reader.shares.perQuery/4) }
 
 func (a *Answer) readsLabels() bool {
 	return a.program.survey != nil && a.program.survey.labels.Object != ""
@@ -82,92 +81,168 @@ func (a *Answer) readsLabels() bool {
 // needsBucket reports whether the answer may have to wait for the cold store.
 func (a *Answer) needsBucket() bool { return a.mayBeCold || a.readsLabels() }
 
-// takeCold counts bytes against a pool for the queries that need the cold store, if this is one, and adds them to held.
-func (a *Answer) takeCold(from *pool, held *int, bytes, headroom int, by sched.Deadline) bool {
-	if !a.needsBucket() || bytes == 0 {
-		return true
-	}
-	taken := from.take(a.ctx, bytes, headroom, by.Left())
-	if taken {
-		*held += bytes
-	}
-	return taken
+// A patience says how long a query waits for memory.
+type patience struct {
+	by sched.Deadline
+	// progress, if set, renews the deadline whenever it grows.
+	progress func() int64
+	seen     int64
 }
 
-// takeLarge reports whether large memory came within the time. It leaves the headroom for a size.
-func (a *Answer) takeLarge(bytes int, size size, wait time.Duration) bool {
-	r, h, by := a.reader, &a.held, sched.After(a.reader.rt, wait)
-	taken := a.takeCold(r.coldLarge, &h.coldLarge, min(bytes, coldCounted-h.coldLarge), coldHeadroom[size], by) && r.large.take(a.ctx, bytes, headroom[size], by.Left())
-	if taken {
-		h.large += bytes
-	}
-	return taken
+func (a *Answer) forAMoment(wait time.Duration) *patience {
+	return &patience{by: sched.After(a.reader.rt, wait)}
 }
 
-func (a *Answer) freeSmall() {
-	a.reader.small.give(a.ctx, a.held.small)
-	a.reader.coldSmall.give(a.ctx, a.held.coldSmall)
-	a.held.small, a.held.coldSmall = 0, 0
+func (a *Answer) inTurn(progress func() int64) *patience {
+	return &patience{by: sched.After(a.reader.rt, admissionTimeout), progress: progress, seen: progress()}
+}
+
+// bear returns why the answer should stop waiting, if it should.
+func (a *Answer) bear(p *patience) error {
+	if p.progress != nil && p.progress() != p.seen {
+		*p = *a.inTurn(p.progress)
+	}
+	if p.by.Left() <= 0 || a.deadline.Left() <= 0 {
+		return errRouterFull
+	}
+	return a.ctx.Err()
+}
+
+// beginIn takes the memory with which the answer starts, in place of any that it had started with.
+func (a *Answer) beginIn(from *share, bytes int, p *patience) error {
+	owner, h := ownerOf(a.ctx), &a.held
+	bytes = min(bytes, int(from.Ceiling())) // The rest counts as growth.
+	request := from.Ask(owner, int64(bytes))
+	for !request.Wait(min(pollInterval, p.by.Left())) {
+		if err := a.bear(p); err != nil && !request.Withdraw() {
+			return err
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.from != nil {
+		h.from.Give(owner, int64(h.start))
+	}
+	h.from, h.start = from, bytes
+	return nil
 }
 
 // beginSmall takes the memory for the first pages of n streams.
-func (a *Answer) beginSmall(n, pageBytes int) error {
+func (a *Answer) beginSmall(n, pageBytes int, size size) error {
 	bytes := a.streamBytes(n, n*pageBytes) + a.runBytes()
-	r, by := a.reader, sched.After(a.reader.rt, a.patience())
-	if !a.takeCold(r.coldSmall, &a.held.coldSmall, bytes+spareBytes, 0, by) || !r.small.take(a.ctx, bytes+spareBytes, 0, by.Left()) {
-		return errRouterFull
+	if err := a.beginIn(a.shareFor(size), bytes+spareBytes, a.forAMoment(admissionTimeout)); err != nil {
+		return err
 	}
-	a.held.small, a.held.streams, a.held.used = bytes+spareBytes, bytes, a.held.used+bytes
+	a.held.streams = bytes
 	a.fetcher.resize(0, n*pageBytes)
-	return nil
+	a.fetcher.priority.list = size == listing
+	return a.Reserve(bytes)
 }
 
-// becomeLarge takes the memory for a large answer of n streams in place of any small memory, if it comes within the time.
-func (a *Answer) becomeLarge(n int, size size, wait time.Duration) error {
+// becomeLarge takes the memory for a large answer of n streams, in place of any small memory.
+func (a *Answer) becomeLarge(n int, size size, p *patience) error {
 	pages := 2*maxPageBytes + 4*n*leastPageBytes
 	h, bytes := &a.held, a.streamBytes(n, pages)+a.runBytes()
-	if !a.takeLarge(bytes+spareBytes+h.expected, size, wait) {
-		return errRouterFull
+	if err := a.beginIn(a.shareFor(size), bytes+spareBytes+h.expected, p); err != nil {
+		return err
 	}
-	a.freeSmall()
-	h.used, h.streams = h.used-h.streams+bytes, bytes
-	a.large = true
-	a.reader.loans.borrowers.Add(1)
+	more := bytes - h.streams
+	h.streams, a.large = bytes, true
+	a.reader.shares.borrowers.Add(1)
 	a.fetcher.enlarge(pages)
-	return nil
+	return a.Reserve(more)
 }
 
 // addStream takes the memory for a further stream of a large answer.
 func (a *Answer) addStream(pageBytes int) error {
-	bytes := max(0, min(streamMemory-a.held.streams, a.streamBytes(1, pageBytes)))
+	bytes := max(0, min(a.streamMemory()-a.held.streams, a.streamBytes(1, pageBytes)))
 	a.held.streams += bytes
 	a.fetcher.resize(1, pageBytes)
 	return a.Reserve(bytes)
 }
 
 // Reserve takes bytes from the query's memory budget until the answer is closed.
-func (a *Answer) Reserve(bytes int) error {
-	const grant = 1 << 20
+func (a *Answer) Reserve(bytes int) (err error) {
+	if a.held.used += bytes; a.held.used > a.reader.shares.perQuery {
+		return rpc.Errorf(rpc.Invalid, "the query needs more than its %d MiB of memory; choose a longer step, a shorter range or fewer meters", a.reader.shares.perQuery>>20)
+	}
+	if a.grow(bytes) > 0 {
+		a.Aside(func() { err = a.awaitGrowth() })
+	}
+	return err
+}
+
+// grow adds to what the answer needs, and returns how much of that it lacks. It does not wait, and any task may call it.
+func (a *Answer) grow(bytes int) (lacking int) {
 	h := &a.held
-	h.used += bytes
-	if h.used <= h.small+h.large {
-		return nil
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.needed += bytes
+	lacking = h.needed - h.start - h.grown - h.whole
+	if lacking <= 0 || h.freed {
+		return 0
 	}
-	if h.used > queryMemory {
-		return rpc.Errorf(rpc.Invalid, "the query needs more than its %d MiB of memory; choose a longer step, a shorter range or fewer meters", queryMemory>>20)
+	step := max(lacking, growthStep)
+	if !a.reader.shares.growth.Take(ownerOf(a.ctx), int64(step), 0) {
+		return lacking
 	}
-	if !a.takeLarge(max(h.used-h.small-h.large, grant), small, a.patience()) {
-		return errRouterFull
+	h.grown += step
+	return 0
+}
+
+// awaitGrowth waits until the answer has what it needs. Any task may call it.
+//
+// If all answers waited for their next step with the earlier ones in hand, none would end. So one that cannot grow also queues for all
+// that it may ever need. Whoever has that ends without waiting again, and frees its memory for the rest.
+func (a *Answer) awaitGrowth() error {
+	s := a.reader.shares
+	request, p := s.whole.Ask(ownerOf(a.ctx), int64(s.perQuery)), a.inTurn(s.growth.progress.Load)
+	for !request.Wait(pollInterval) {
+		if err := a.bear(p); (err != nil || a.grow(0) == 0) && !request.Withdraw() {
+			return err
+		}
 	}
+	a.held.keepWhole(s, ownerOf(a.ctx))
 	return nil
+}
+
+// keepWhole takes over the grant of all that an answer may need, and gives back what that makes needless.
+func (h *memory) keepWhole(s *shares, owner admit.Owner) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.freed || h.whole >= h.needed-h.start-h.grown {
+		s.whole.Give(owner, int64(s.perQuery))
+		return
+	}
+	if h.whole += s.perQuery; h.needed <= h.start+h.whole {
+		s.growth.Give(owner, int64(h.grown))
+		h.grown = 0
+	}
+}
+
+// noteProgress tells the queries that wait for memory that this one is getting on. Any task may call it.
+func (a *Answer) noteProgress() {
+	h, s := &a.held, a.reader.shares
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.from.progress.Add(1)
+	if h.grown+h.whole > 0 {
+		s.growth.progress.Add(1)
+	}
 }
 
 func (a *Answer) freeMemory() {
 	a.fetcher.close()
-	a.freeSmall()
-	a.reader.large.give(a.ctx, a.held.large)
-	a.reader.coldLarge.give(a.ctx, a.held.coldLarge)
+	h, s, owner := &a.held, a.reader.shares, ownerOf(a.ctx)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.freed = true
+	if h.from != nil {
+		h.from.Give(owner, int64(h.start))
+	}
+	s.growth.Give(owner, int64(h.grown))
+	s.whole.Give(owner, int64(h.whole))
 	if a.large {
-		a.reader.loans.borrowers.Add(-1)
+		s.borrowers.Add(-1)
 	}
 }

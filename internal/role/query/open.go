@@ -206,8 +206,10 @@ func (a *Answer) start(req request, q plan.Plan) ([]*stream, error) {
 	if err := a.admit(&req, len(groups), q); err != nil {
 		return nil, err
 	}
-	a.reader.silences.hold(a.held.small)
-	defer a.reader.silences.hold(-a.held.small)
+	if !a.large {
+		a.reader.silences.hold(a.held.start)
+		defer a.reader.silences.hold(-a.held.start)
+	}
 	return a.firstPages(req, groups)
 }
 
@@ -224,12 +226,9 @@ func (a *Answer) admit(req *request, groups int, q plan.Plan) error {
 		return ErrBulk
 	}
 	req.work, a.held.expected = smallWork, q.Memory
-	if size != small {
+	if size >= middling {
 		req.pageBytes = min(a.reader.pageBytes, max(leastPageBytes, firstWindow/groups))
-		if size == bulk {
-			return a.becomeLarge(groups, size, min(bulkTimeout, a.patience()))
-		}
-		return a.becomeLarge(groups, size, a.patience())
+		return a.becomeLarge(groups, size, a.inTurn(a.shareFor(size).progress.Load))
 	}
 	req.pageBytes = min(a.reader.pageBytes, smallPageBytes, max(minPageBytes, maxPageBytes/groups))
 	if a.few {
@@ -238,7 +237,7 @@ func (a *Answer) admit(req *request, groups int, q plan.Plan) error {
 	if len(req.sel.Meters) > 0 || req.survey.narrows() {
 		req.work = listWork
 	}
-	return a.beginSmall(groups, req.pageBytes)
+	return a.beginSmall(groups, req.pageBytes, size)
 }
 
 func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, error) {
@@ -310,12 +309,12 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 // pages while it waits for memory, unless waiting queries hold too much of what small ones need.
 func (a *Answer) widen(streams, unfinished int) error {
 	if !a.large {
-		wait := a.patience()
-		if !a.reader.silences.hold(a.held.small) {
-			wait = 0
+		patience := a.inTurn(a.shareFor(middling).progress.Load)
+		if !a.reader.silences.hold(a.held.start) {
+			patience = a.forAMoment(0)
 		}
-		defer a.reader.silences.hold(-a.held.small)
-		if err := a.becomeLarge(streams, middling, wait); err != nil {
+		defer a.reader.silences.hold(-a.held.start)
+		if err := a.becomeLarge(streams, middling, patience); err != nil {
 			return err
 		}
 	}

@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
@@ -19,19 +19,20 @@ type pager struct {
 	req   *request
 	until position // where it must end, if that is set
 
-	cold      *coldScan
-	tiers     tiers            // of which it reads the hot one
-	pending   []point.Selector // what is left to open in that
-	meter     []byte           // of the last row
-	key       []byte           // of the last run that a survey chose
-	labelled  bool             // whether its meter has labels, if the survey asks for unheard ones
-	lastTime  int64
-	pauseAt   int64 // in work
-	due       sched.Deadline
-	late      bool
-	overdrawn int
-	unwritten int  // about the bytes of the rows that a stage holds back
-	starved   bool // of memory for more of them
+	cold     *coldScan
+	tiers    tiers            // of which it reads the hot one
+	pending  []point.Selector // what is left to open in that
+	meter    []byte           // of the last row
+	key      []byte           // of the last run that a survey chose
+	labelled bool             // whether its meter has labels, if the survey asks for unheard ones
+	lastTime int64
+	pauseAt  int64 // in work
+	// A large page is late once it has had mostTime, in computing and in waits for the cold store or a disk.
+	mostTime, waited time.Duration
+	late             bool
+	overdrawn        int
+	unwritten        int  // about the bytes of the rows that a stage holds back
+	starved          bool // of memory for more of them
 }
 
 func (p *pager) fill(fields int) error {
@@ -140,20 +141,40 @@ func (p *pager) awaitCold(read func()) {
 		read()
 		return
 	}
-	p.job.Aside(func() {
+	if p.turns != nil {
+		p.turns.inBucket.Add(1)
+		defer p.turns.inBucket.Add(-1)
+	}
+	p.await(func() {
 		defer p.inBucket.Store(false)
 		read()
 	})
 }
 
+// await runs a wait outside the page's slices.
+func (p *pager) await(read func()) {
+	p.job.Aside(func() {
+		began := p.rt.Elapsed()
+		read()
+		p.waited += p.rt.Elapsed() - began
+	})
+}
+
+// pause lets other work run, and notes how much the page has had. Time in which it waits for the processor never ends a page: on a
+// busy store every small query would then become a large one.
 func (p *pager) pause() error {
-	if p.pauseAt == 0 {
-		p.due = sched.After(p.rt, maxPageTime)
+	if p.mostTime == 0 {
+		p.mostTime = p.job.Ran() + p.waited + maxPageTime
 	}
 	p.job.Yield()
-	// A row may stand for many that a tier has added up. The time counts only in part, since a busy machine stretches it.
-	p.work = max(p.work, int64(p.job.Ran()/workTime/4))
-	p.pauseAt, p.late = p.work+pauseWork, p.due.Left() <= 0
+	// A row may stand for many that a tier has added up. The time counts only in part, since machines differ.
+	had := p.job.Ran()
+	if p.req.large {
+		had += time.Duration(p.fetching.Load())
+	}
+	p.work = max(p.work, int64(had/workTime/4))
+	p.pauseAt = p.work + pauseWork
+	p.late = p.req.large && p.job.Ran()+p.waited >= p.mostTime
 	return p.stopped()
 }
 
@@ -244,7 +265,7 @@ func (p *pager) openHot(sel point.Selector) error {
 	p.tiers.hot, p.tiers.skip = lookahead{source: noRows}, sel.Skip
 	if sel.From = max(sel.From, p.src.ColdBelow()); sel.From < sel.To {
 		// A wait for the disk would otherwise hold a core, and count against the queries' share of the time.
-		sel.Wait = p.job.Aside
+		sel.Wait = p.await
 		if p.req.op == opSumByMeter && len(sel.Meters) != 1 {
 			p.tiers.hot.source = p.tiers.integers(p.src.ScanColumns(sel), sel.Fields)
 		} else {

@@ -16,6 +16,7 @@ type tardyMeter struct {
 	Source
 	elapsed      time.Duration
 	stored, left []int64
+	wait         func(func())
 }
 
 func (m *tardyMeter) Elapsed() time.Duration    { return m.elapsed }
@@ -27,6 +28,7 @@ func (*tardyMeter) ExpiredEarly() bool          { return false }
 func (*tardyMeter) Close()                      {}
 
 func (m *tardyMeter) Hot(sel point.Selector) point.Cursor[point.Series] {
+	m.wait = sel.Wait
 	if first, _ := slices.BinarySearch(m.stored, sel.From); sel.Keys.Start <= "a" {
 		m.left = append([]int64{point.Milestone, point.Milestone}, m.stored[first:]...)
 	}
@@ -34,7 +36,7 @@ func (m *tardyMeter) Hot(sel point.Selector) point.Cursor[point.Series] {
 }
 
 func (m *tardyMeter) Next() (piece *point.Series, _ error) {
-	if m.elapsed += 2 * maxPageTime; len(m.left) > 0 {
+	if m.wait(func() { m.elapsed += 2 * maxPageTime }); len(m.left) > 0 {
 		piece, m.left = &point.Series{Meter: []byte("a"), Times: m.left[:1], Values: [][]point.Value{{point.Zero}}}, m.left[1:]
 	}
 	return piece, nil
@@ -43,7 +45,7 @@ func (m *tardyMeter) Next() (piece *point.Series, _ error) {
 func TestAPageThatIsLateBeforeItsFirstRowStillMovesOn(t *testing.T) {
 	meter := &tardyMeter{stored: []int64{10, 20, 30}}
 	maker := pageMaker{Call: &Call{Server: NewServer(meter, nil)}, pageScratch: new(pageScratch), src: meter}
-	req := &request{op: opReadings, sel: point.Selector{To: 100, Fields: 1}, pageBytes: maxPageBytes, work: largeWork}
+	req := &request{op: opReadings, sel: point.Selector{To: 100, Fields: 1}, pageBytes: maxPageBytes, work: largeWork, large: true}
 	for _, step := range [][2]position{{{"a", 0}, {"a", 20}}, {{"a", 20}, {"a", 30}}, {{"a", 30}, {}}} {
 		req.resume = step[0]
 		if g, err := maker.make(req, position{}); err != nil || g.scanned != 1 || g.next != step[1] {

@@ -69,12 +69,14 @@ func (q *queue) length() int {
 	return len(q.waiters)
 }
 
-// turns bounds how many pages of large answers a store makes at once, and so their memory.
+// turns bounds how many pages of one class a store makes at once, and so their memory.
 type turns struct {
 	queue
 	free atomic.Int64
 	// progress grows while the pages that hold the turns make progress.
 	progress atomic.Int64
+	// inBucket counts those that wait for the cold store.
+	inBucket atomic.Int64
 }
 
 func newTurns(n int) *turns {

@@ -37,31 +37,31 @@ type Agent interface {
 // Reader runs plans on a router. An error with the code rpc.Invalid blames the query; any other may
 // pass if the query is asked again.
 type Reader struct {
-	rt           sched.Runtime
-	agent        Agent
-	small, large *pool
-	loans        loans
-	scheduler    *admit.Scheduler
-	gaps         gaps
-	silences     *silences
-	// coldSmall and coldLarge count what the queries that need the cold store hold of small and large.
-	coldSmall, coldLarge *pool
+	// Memory is what all of its queries share.
+	Memory *admit.Budget
+
+	rt        sched.Runtime
+	agent     Agent
+	shares    *shares
+	scheduler *admit.Scheduler
+	gaps      gaps
+	silences  *silences
 	// These start at the values of their constants, and tests lower them.
 	pageBytes, pageWork, forkRows int
 }
 
 // NewReader returns a Reader that reaches the stores through the agent.
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
-	return &Reader{
-		rt: rt, agent: agent, small: newPool(rt, smallMemory), large: newPool(rt, largeMemory), silences: newSilences(),
-		coldSmall: newPool(rt, coldSmallMemory), coldLarge: newPool(rt, coldLargeMemory),
-		gaps: gaps{byClass: map[callClass]*gap{}}, pageBytes: maxPageBytes, pageWork: largeWork, forkRows: forkRows,
-	}
+	r := &Reader{rt: rt, agent: agent, gaps: gaps{byClass: map[callClass]*gap{}}, pageBytes: maxPageBytes, pageWork: largeWork, forkRows: forkRows}
+	r.Within(admit.NewMemory(rt, 0, true, true), nil)
+	return r
 }
 
-// Schedule makes large answers give way to live writes: their rows are read and used in the scheduler's slices. It must be
-// called before the first query.
-func (r *Reader) Schedule(s *admit.Scheduler) { r.scheduler = s }
+// Within has the Reader take its memory and its processor time from those of a process. It must be called before the first query.
+func (r *Reader) Within(memory *admit.Memory, scheduler *admit.Scheduler) {
+	r.shares, r.scheduler = newShares(memory.Queries), scheduler
+	r.Memory, r.silences = r.shares.usual, newSilences(r.shares.forWaiting)
+}
 
 // Cores returns how many cores can work on answers.
 func (r *Reader) Cores() int { return r.scheduler.Cores() }
@@ -116,7 +116,7 @@ func (r *Reader) last(ctx context.Context, p plan.Plan, last plan.Last) (*Answer
 // reread replaces the row with the last of its bucket's readings.
 func (r *Reader) reread(a *Answer, row *Rows) error {
 	sel := point.Selector{Meters: []string{string(row.Meter)}, From: row.Times[0], To: a.End(row.Times[0]), Skip: a.sel.Skip}
-	bucket, err := r.Run(a.ctx, plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: max(1, a.deadline.Left())}})
+	bucket, err := r.Run(a.inner(), plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: max(1, a.deadline.Left())}})
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -248,9 +249,14 @@ func (s *slowStores) Elapsed() time.Duration {
 	return time.Duration(s.ticks.Add(1)) * 200 * time.Millisecond
 }
 
+func slowServer() *query.Server {
+	rt := new(slowStores)
+	return query.NewServer(rt, admit.NewScheduler(rt, admit.Machine{Cores: 8}))
+}
+
 func TestASlowScanEndsItsPageEarlyAndStillFinishes(t *testing.T) {
 	cluster, reader := moved(t, somePoints)
-	cluster.Stores = query.NewServer(new(slowStores), nil)
+	cluster.Stores = slowServer()
 	answer, err := reader.Run(t.Context(), everything)
 	if rows, _ := whole(t)(answer, err); accountFor(rows, somePoints) != nil || answer.Explain().Pages <= 2 {
 		t.Errorf("got %d rows from %+v", len(rows), answer.Explain())

@@ -115,8 +115,15 @@ func (g *gatherer) takeCells(from *page, large bool) (err error) {
 	return err
 }
 
-// change adds to the cells, and takes the memory by which they have grown. It does not wait.
+// change adds to the cells, and waits for the memory by which they have grown.
 func (g *gatherer) change(add func() error) error {
+	if err := g.changeCells(add); err != nil || g.answer.grow(0) == 0 {
+		return err
+	}
+	return g.answer.awaitGrowth()
+}
+
+func (g *gatherer) changeCells(add func() error) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
@@ -128,20 +135,18 @@ func (g *gatherer) change(add func() error) error {
 	return g.grant()
 }
 
-// grant takes the memory by which the cells have grown. It needs the mutex.
+// grant counts the memory by which the cells have grown. It needs the mutex, and so cannot wait: the cells may run ahead of their
+// memory by a page's worth until the change ends.
 func (g *gatherer) grant() error {
-	const grant = 1 << 20
-	switch lacking := g.memory() - g.taken - spareBytes; {
-	case lacking <= 0:
-		return nil
-	case g.memory() > queryMemory:
+	const mostLacking = 4 * maxReportBytes
+	if g.memory() > g.answer.reader.shares.perQuery {
 		return errManyRows
-	case !g.answer.reader.large.take(g.answer.ctx, lacking+grant, 0, 0):
-		return errRouterFull
-	default:
-		g.taken += lacking + grant
-		return nil
 	}
+	grown := max(0, g.memory()-g.taken)
+	if g.taken += grown; grown > 0 && g.answer.grow(grown) > mostLacking {
+		return errRouterFull
+	}
+	return nil
 }
 
 func (g *gatherer) close() {
@@ -149,7 +154,6 @@ func (g *gatherer) close() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.closed = true
-		g.answer.reader.large.give(g.answer.ctx, g.taken)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -36,7 +35,7 @@ var errManyRows = rpc.Errorf(rpc.Invalid, "the answer has more rows than fit in 
 // fillReport is fill for a report.
 func (p *pager) fillReport() error {
 	if p.body = nil; p.req.large {
-		p.pauseAt, p.due = 1, sched.After(p.rt, maxSumTime/time.Duration(p.crowding()))
+		p.mostTime = maxSumTime / time.Duration(p.crowding())
 	}
 	switch p.req.survey.report {
 	case reportOfEnergy:

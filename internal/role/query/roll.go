@@ -18,8 +18,8 @@ import (
 const (
 	// A page lists the meters that are chosen, up to maxChosen, unless over one in denseShare of the meters is.
 	maxChosen, denseShare = 8192, 8
-	// A store keeps labelCacheBytes of decoded labels for each core, and for at least two. labelFetches pages may fetch more at once.
-	labelCacheBytes, labelFetches = 128 << 20, 4
+	// labelFetches pages may fetch labels at once.
+	labelFetches = 4
 	// valueEnd follows each value in a key. No value has it.
 	valueEnd = 0
 )
@@ -32,10 +32,10 @@ type labelStore struct {
 	labelTurns *sched.Semaphore
 }
 
-func newLabelStore(rt sched.Runtime, cores int) labelStore {
+func newLabelStore(rt sched.Runtime, cacheBytes int64) labelStore {
 	return labelStore{
 		func(labels.Version) (*labels.File, error) { return nil, errMalformed },
-		labels.NewCache(int64(max(2, cores)) * labelCacheBytes), sched.NewSemaphore(rt, labelFetches),
+		labels.NewCache(cacheBytes), sched.NewSemaphore(rt, labelFetches),
 	}
 }
 

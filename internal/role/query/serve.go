@@ -15,13 +15,15 @@ import (
 const (
 	maxPageBytes = 1 << 20
 	// Work is counted in rows of points. A first page ends at smallWork, or at listWork if it may well finish a small answer for
-	// listed meters. Later ones end at largeWork, or at a quarter of that while others wait for a turn.
+	// listed meters. Later ones end at largeWork.
 	smallWork, listWork, largeWork = 1 << 16, 1 << 18, 1 << 21
+	// While large pages wait for a turn, they share roundWork for each core.
+	roundWork = 1 << 23
 	// summaryWork is what a row of summaries costs.
 	summaryWork = 4
-	// maxPageTime counts from the first row or milestone. A few cold rows of each meter can cost any amount of reading.
+	// maxPageTime counts from a large page's first row or milestone. A few cold rows of each meter can cost any amount of reading.
 	maxPageTime = 500 * time.Millisecond
-	// After each pauseWork a page looks at the clock, lets other work run, and stops if it is no longer wanted.
+	// After each pauseWork a page lets other work run, and stops if it is no longer wanted.
 	pauseWork = 1 << 10
 	// runWork is what finding and decoding a run costs, counted in rows.
 	runWork = 16
@@ -69,10 +71,10 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 		return nil, err
 	}
 	req.sel.Stopped, req.large = c.stopped, c.envelope.large
-	if req.large && c.crowded() {
-		req.work = min(req.work, largeWork/4)
+	if req.large {
+		req.work = min(req.work, c.fairWork())
 	}
-	job := c.beginJob(req)
+	job := c.beginJob()
 	defer job.End()
 	if err := c.stopped(); err != nil {
 		return nil, err
@@ -143,12 +145,31 @@ func (m pageMaker) make(req *request, until position) (page, error) {
 	return p.page, err
 }
 
-// beginJob waits for a slice.
-func (c *Call) beginJob(req *request) *admit.Job {
-	if req.large {
-		return c.scheduler.BeginScan(time.Duration(min(c.envelope.spent, oldWork)) * workTime / overtakers)
+// awaitFetch waits for the processor time of a read from the cold store, and pays for it. Any task may call it.
+//
+// Such reads can cost ten times what the page itself does, and other tasks make them. Uncounted they would pass for live work, and
+// hundreds of them would be ready to run before any write or small query.
+func (c *Call) awaitFetch(bytes int64) {
+	// These are about what a store takes to ask, and to check and sort what comes.
+	const readTime, megabyteTime = 50 * time.Microsecond, 2 * time.Millisecond
+	job := c.beginJob()
+	job.Charge(readTime + time.Duration(bytes)*megabyteTime>>20)
+	job.End()
+	c.fetching.Add(int64(job.Ran()))
+}
+
+// beginJob waits for a slice, whose rank follows from what the call's answer has cost so far. Any task may call it.
+func (c *Call) beginJob() *admit.Job {
+	// A list ranks behind any query for a few meters. Other stores have done most of a large answer's work.
+	const listTime, ownShare = time.Second, 8
+	had := time.Duration(c.fetching.Load())
+	switch e := c.envelope; {
+	case e.large:
+		return c.scheduler.BeginScan(had + time.Duration(min(e.spent, 1<<32))*workTime/ownShare)
+	case e.list:
+		return c.scheduler.BeginQuery(listTime)
 	}
-	return c.scheduler.Begin(admit.Query, maxPageTime)
+	return c.scheduler.BeginQuery(had)
 }
 
 // remainder returns selectors for all that lies at or after the request's position, in order. If until cuts the last listed meter,

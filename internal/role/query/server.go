@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,20 +13,21 @@ import (
 )
 
 const (
-	// A store holds maxCalls calls of each class, and half as many small cold ones.
-	// A large answer that has begun is refused only at maxBegunCalls, so overload turns away new queries first.
-	maxCalls, maxBegunCalls = 256, 2048
-	// It also refuses small calls while those wait over maxQueryWait for the processor.
+	// A store holds maxCalls calls of each class, and half as many small cold ones. Lists and large answers that have begun take
+	// little until their turn, and are refused only at maxQueuedCalls.
+	maxCalls, maxQueuedCalls = 256, 2048
+	// It also refuses calls for a few meters while those wait over maxQueryWait for the processor.
 	maxQueryWait = 500 * time.Millisecond
-	// A store makes at most largePages pages of each class of large answers at once on each core.
-	largePages = 4
-	// The queue of large answers favours those that have cost least. A page of an answer that has cost oldWork or more
-	// lets overtakers later pages pass for each page in the queue. A cheaper answer lets fewer pass, in proportion.
-	oldWork, overtakers = 1 << 24, 8
+	// A store makes at most largePages pages of each class of large answers at once on each core, and as many of hot lists. A cold
+	// list mostly waits for the bucket, so it makes coldLists of those.
+	largePages, coldLists = 4, 8
+	// The queue of large answers favours those that have cost least. For each fourfold rise of its answer's work beyond smallWork, a page
+	// lets a whole queue of later ones pass, but at most mostRounds.
+	mostRounds = 3
 	// workTime is about what a unit of work takes.
 	workTime = 25 * time.Nanosecond
-	// A page may hold ownStepMemory of sums. All pages share stepMemory for what they need beyond that.
-	ownStepMemory, stepMemory = 512 << 10, 256 << 20
+	// A page may hold ownStepMemory of sums. What it needs beyond that comes from the memory that all pages share.
+	ownStepMemory = 512 << 10
 )
 
 var (
@@ -43,32 +45,40 @@ type Server struct {
 
 	rt        sched.Runtime
 	scheduler *admit.Scheduler
-	memory    *sched.Semaphore
+	sums      *admit.Budget
 	coldScans coldScans
-	// These are apart, since the cold store may hang.
-	hotTurns, coldTurns, labelledTurns *turns
 	// These start at the values of their constants, and tests lower them.
 	stretchBytes int64
 	maxStretches int
 	maxChosen    int
 
-	mu       sync.Mutex
-	calls    []*Call       // those that a router may still ask about
-	running  map[class]int // the calls that have not been finished
-	arrivals int64         // of large answers' calls
+	mu      sync.Mutex
+	calls   []*Call       // those that a router may still ask about
+	running map[class]int // the calls that have not been finished
+	// turns bounds the lists and large pages that have begun. Each class has its own, since the cold store may hang.
+	turns    map[class]*turns
+	arrivals int64 // of the calls that need a turn
 	watching bool
 }
 
 // NewServer returns a Server whose pages run in the scheduler's slices.
 func NewServer(rt sched.Runtime, scheduler *admit.Scheduler) *Server {
-	pages := largePages * max(2, scheduler.Cores())
-	return &Server{
-		BucketProgress: func() int64 { return 0 },
-		rt:             rt, scheduler: scheduler, memory: sched.NewSemaphore(rt, stepMemory),
-		hotTurns: newTurns(pages), coldTurns: newTurns(pages), labelledTurns: newTurns(pages),
-		stretchBytes: stretchBytes, maxStretches: maxStretches, running: map[class]int{},
-		labelStore: newLabelStore(rt, scheduler.Cores()), maxChosen: maxChosen,
+	s := &Server{
+		BucketProgress: func() int64 { return 0 }, rt: rt, scheduler: scheduler,
+		stretchBytes: stretchBytes, maxStretches: maxStretches, maxChosen: maxChosen,
+		running: map[class]int{}, turns: map[class]*turns{},
 	}
+	s.Within(admit.NewMemory(rt, 0, true, false))
+	return s
+}
+
+// Within has the Server take its memory from that of a process. It must be called before the first call.
+func (s *Server) Within(memory *admit.Memory) {
+	s.sums = memory.Pages.Part("sums", 0, 0.4)
+	ahead := memory.Pages.Part("read_ahead", memory.Pages.FloorShare(), 0.27)
+	s.coldScans.small.budget = ahead.Part("small", ahead.FloorShare()/4, 1)
+	s.coldScans.large.budget = ahead.Part("large", 0, 0.75)
+	s.labelStore = newLabelStore(s.rt, memory.Caches.Ceiling()/2)
 }
 
 // Call is an admitted request for one page.
@@ -76,9 +86,11 @@ type Call struct {
 	*Server
 	envelope     envelope
 	admitted     time.Duration
-	place        int64 // its rank in any queue; the lowest goes first
+	place        int64  // its rank in any queue; the lowest goes first
+	turns        *turns // nil if it needs none
 	hasTurn      bool
 	abandoned    atomic.Bool
+	fetching     atomic.Int64 // the processor time of its reads from the cold store
 	held, shared atomic.Int64 // bytes of sums, and how many of them came from the Server's memory
 	liveness
 
@@ -114,7 +126,7 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 	case known != nil:
 		known.replies, known.quietTicks = append(known.replies, reply), 0
 		s.mu.Unlock()
-	case s.running[e.class] >= e.mostCalls(), !e.large && s.scheduler.QueryWait() > maxQueryWait:
+	case s.running[e.class] >= e.mostCalls(), !e.takesTurns() && s.scheduler.QueryWait() > maxQueryWait:
 		err = s.refusal(e.class)
 		s.mu.Unlock()
 		reply(nil, err)
@@ -127,8 +139,8 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 
 func (s priority) mostCalls() int {
 	switch {
-	case s.large && s.spent > 0:
-		return maxBegunCalls
+	case s.list || s.large && s.spent > 0:
+		return maxQueuedCalls
 	case s.cold && !s.large:
 		return maxCalls / 2
 	}
@@ -150,9 +162,10 @@ func (s *Server) refusal(c class) error {
 // newCall registers an admitted call. The caller must hold the mutex.
 func (s *Server) newCall(e envelope, reply func([]byte, error)) *Call {
 	call := &Call{Server: s, envelope: e, admitted: s.rt.Elapsed(), replies: []func([]byte, error){reply}}
-	if e.large {
+	if e.takesTurns() {
 		s.arrivals++
-		call.place = s.arrivals + overtakers*int64(s.running[e.class])*min(e.spent, oldWork)/oldWork
+		rounds := min(bits.Len64(uint64(e.spent/smallWork))/2, mostRounds)
+		call.turns, call.place = s.turnsOf(e.class), s.arrivals+int64(rounds*s.running[e.class])
 	}
 	s.calls = append(s.calls, call)
 	s.running[e.class]++
@@ -161,6 +174,22 @@ func (s *Server) newCall(e envelope, reply func([]byte, error)) *Call {
 		s.rt.Go(s.watch)
 	}
 	return call
+}
+
+// takesTurns reports whether only a few such pages are made at once. Many that shared the processor would all end late, and hold
+// their buffers meanwhile.
+func (c class) takesTurns() bool { return c.large || c.list }
+
+// turnsOf needs the mutex.
+func (s *Server) turnsOf(c class) *turns {
+	if s.turns[c] == nil {
+		perCore := largePages
+		if c.needsBucket() && !c.large {
+			perCore = coldLists
+		}
+		s.turns[c] = newTurns(perCore * max(2, s.scheduler.Cores()))
+	}
+	return s.turns[c]
 }
 
 // forget stops a call, which may be nil. A message with its id would begin another. It needs the mutex.
@@ -173,34 +202,34 @@ func (s *Server) forget(c *Call) {
 
 // AwaitTurn returns once the call may be served. Its snapshot should be taken only then.
 func (c *Call) AwaitTurn() error {
-	if !c.envelope.large || c.hasTurn {
+	if c.turns == nil || c.hasTurn {
 		return nil
 	}
 	c.queued.Store(true)
-	err := c.turns().await(c.rt, c.place, c.turns().take, c.unwanted)
+	err := c.turns.await(c.rt, c.place, c.turns.take, c.unwanted)
 	c.queued.Store(false)
 	c.hasTurn = err == nil
 	return err
 }
 
-func (c *Call) turns() *turns {
-	switch {
-	case c.envelope.cold:
-		return c.coldTurns
-	case c.envelope.labelled:
-		return c.labelledTurns
-	}
-	return c.hotTurns
-}
-
 // crowded reports whether other pages wait for a turn like this call's.
-func (c *Call) crowded() bool { return c.turns().length() > 0 }
+func (c *Call) crowded() bool { return c.turns != nil && c.turns.length() > 0 }
+
+// fairWork returns the most work that a large page may do. Pages shrink as their queue grows, so that each answer's next one comes
+// about as soon however many there are.
+func (c *Call) fairWork() int {
+	waiting := c.turns.length()
+	if waiting == 0 {
+		return largeWork
+	}
+	return max(smallWork, min(largeWork/4, roundWork*c.scheduler.Cores()/waiting))
+}
 
 // Finish answers the call, and frees its place. If no attempt is waiting, the answer is kept for the next.
 func (c *Call) Finish(page []byte, err error) {
 	c.dropHeld()
 	if c.hasTurn {
-		c.turns().give()
+		c.turns.give()
 	}
 	c.mu.Lock()
 	replies := c.replies
@@ -220,7 +249,7 @@ func (c *Call) hold(bytes int) bool {
 	if c.held.Add(int64(bytes)) <= ownStepMemory {
 		return true
 	}
-	if !c.memory.Acquire(int64(bytes), 0) {
+	if !c.sums.Take(admit.Nobody, int64(bytes), 0) {
 		return false
 	}
 	c.shared.Add(int64(bytes))
@@ -230,15 +259,15 @@ func (c *Call) hold(bytes int) bool {
 func (c *Call) dropHeld() {
 	c.held.Store(0)
 	if shared := c.shared.Swap(0); shared > 0 {
-		c.memory.Release(shared)
+		c.sums.Give(admit.Nobody, shared)
 	}
 }
 
 // stopped notes that the page has made progress, and fails if no one waits for it any more. Any task may call it.
 func (c *Call) stopped() error {
 	c.progress.Add(1)
-	if c.envelope.large {
-		c.turns().progress.Add(1)
+	if c.turns != nil {
+		c.turns.progress.Add(1)
 	}
 	return c.unwanted()
 }

@@ -10,12 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-const (
-	// silentAfter is how long a group may leave every call unanswered before it counts as silent.
-	silentAfter = 250 * time.Millisecond
-	// stalledMemory is how much the queries that wait for their first pages may hold before no more may join a silent group's.
-	stalledMemory = smallMemory / 2
-)
+// silentAfter is how long a group may leave every call unanswered before it counts as silent.
+const silentAfter = 250 * time.Millisecond
 
 // askee is a group, with whether a query needs the cold store. Only those fall silent when the cold store hangs.
 type askee struct {
@@ -30,12 +26,12 @@ type silences struct {
 	since map[askee]time.Duration
 	// open counts each group's calls. Only an answer ends a silence, so a group with no call open may always be called.
 	open map[askee]int
-	// held is the memory of the queries that wait for their first pages.
-	held int
+	// held is the memory of the queries that wait for their first pages. Past most, no more may join a silent group's.
+	held, most int
 }
 
-func newSilences() *silences {
-	return &silences{since: map[askee]time.Duration{}, open: map[askee]int{}}
+func newSilences(most int) *silences {
+	return &silences{since: map[askee]time.Duration{}, open: map[askee]int{}, most: most}
 }
 
 func (s *silences) called(group askee, now time.Duration) {
@@ -56,19 +52,19 @@ func (s *silences) returned(group askee, answered bool) {
 	}
 }
 
-// hold adds to the memory of waiting queries, and reports whether that is still under stalledMemory.
+// hold adds to the memory of waiting queries, and reports whether that is still under the most.
 func (s *silences) hold(bytes int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held += bytes
-	return s.held < stalledMemory
+	return s.held < s.most
 }
 
 // blocking returns the index of a group for which no further query may wait with memory in hand, or -1.
 func (s *silences) blocking(groups []timeline.GroupID, cold bool, now time.Duration) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held < stalledMemory {
+	if s.held < s.most {
 		return -1
 	}
 	return slices.IndexFunc(groups, func(id timeline.GroupID) bool {

@@ -20,9 +20,12 @@ const (
 	// A small query has memory of its own on the router, and goes first on the stores. If its first pages, which are short, do not
 	// finish it, it goes on as a middling one.
 	small size = iota
-	// Middling and bulk queries are both large. Bulk ones leave room for the others, and are the first to be refused.
+	// A listing one is small too, but reads many meters. It is apart, so that hundreds of those hold up no query for a few.
+	listing
+	// Middling and bulk queries are both large, and each waits its turn behind its like.
 	middling
 	bulk
+	sizes // how many there are
 )
 
 const (
@@ -31,6 +34,8 @@ const (
 	// The guess takes meters to report at usualInterval, a partition to have partitionMeters, and a part of one partMeters.
 	usualInterval               = 15 * time.Second
 	partitionMeters, partMeters = 20_000, 1000
+	// fewMeters is the most that a small query may list without being a listing one.
+	fewMeters = 8
 	// meterWork is what finding a meter costs, counted in rows.
 	meterWork = 256
 )
@@ -43,6 +48,8 @@ func guessSize(op operation, sel point.Selector, partitions []*timeline.Partitio
 		work += float64(to-hotFrom)/float64(usualInterval) + summaryWork*float64(hotFrom-sel.From)/float64(max(1, view.Settings.ColdBucket))
 	}
 	switch work *= float64(guessMeters(sel, partitions)); {
+	case work <= smallQueryWork && (len(sel.Meters) > fewMeters || len(sel.Meters) == 0 && sel.From < edgesOf(view).cold):
+		return listing
 	case work <= smallQueryWork:
 		return small
 	case work <= middlingQueryWork:

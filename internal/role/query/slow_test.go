@@ -31,7 +31,7 @@ func TestALongStretchOfMetersWithNoRowEndsAPageAndTheReadFinishes(t *testing.T) 
 		}
 	}
 	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rng, 1, ids), slices.Concat(points, want))
-	cluster.Stores = query.NewServer(new(slowStores), nil)
+	cluster.Stores = slowServer()
 	rows, _ := whole(t)(query.NewReader(sched.Real{}, cluster).Run(t.Context(), plan.Plan{Scan: point.Selector{From: begin + second, To: begin + 2*second}}))
 	if err := accountFor(rows, want); err != nil {
 		t.Error(err)

@@ -19,7 +19,7 @@ const (
 	// A task scans stretchBytes of a file at a time, and a page at most maxStretches of them.
 	stretchBytes = 512 << 10
 	maxStretches = 128
-	// maxSumTime is how long such a page may take. It cannot end early, so it then starts again in order.
+	// maxSumTime is how long such a page may compute on each core. It cannot end early, so it then starts again in order.
 	maxSumTime = 3 * time.Second
 )
 
@@ -154,11 +154,11 @@ func (p *pager) crowding() int {
 
 // runSum runs the tasks on as many cores as they can use.
 func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
-	due, workers := sched.After(p.rt, maxSumTime), make([]*block.Sums, max(1, min(len(tasks), p.cores())))
+	workers := make([]*block.Sums, max(1, min(len(tasks), p.cores())))
 	errs := make([]error, len(workers))
 	var taken atomic.Int64
 	work := func(i int, job *admit.Job) {
-		workers[i] = p.newWorker(job, due)
+		workers[i] = p.newWorker(job)
 		for next := taken.Add(1); next <= int64(len(tasks)); next = taken.Add(1) {
 			errs[i] = tasks[next-1](workers[i])
 			if errs[i] != nil {
@@ -171,7 +171,7 @@ func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
 	} else {
 		p.job.Aside(func() {
 			_ = sched.Parallel(p.rt, len(workers), len(workers), func(i int) error {
-				job := p.beginJob(p.req)
+				job := p.beginJob()
 				defer job.End()
 				work(i, job)
 				return nil
@@ -190,7 +190,7 @@ func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
 }
 
 // newWorker returns Sums whose work pauses for others, and ends if it is not wanted, late or too large.
-func (p *pager) newWorker(job *admit.Job, due sched.Deadline) *block.Sums {
+func (p *pager) newWorker(job *admit.Job) *block.Sums {
 	var sums *block.Sums
 	fields, work, done, steps := p.req.sel.Fields, 0, 0, 0
 	sums = block.NewSums(fields, p.req.sel.Skip, p.req.steps.span, func(rows int) error {
@@ -204,7 +204,7 @@ func (p *pager) newWorker(job *admit.Job, due sched.Deadline) *block.Sums {
 		if !p.req.large && done > smallWork {
 			return errLarge
 		}
-		if !p.hold(grown*stepBytes(fields)) || steps*stepRowBytes*fields > maxPageBytes || due.Left() <= 0 {
+		if !p.hold(grown*stepBytes(fields)) || steps*stepRowBytes*fields > maxPageBytes || job.Ran() > maxSumTime {
 			return errInOrder
 		}
 		return p.stopped()

@@ -92,9 +92,9 @@ func (c *Call) awaited() (progress int64, stuck error) {
 	progress, stuck = c.progress.Load(), errStuck
 	queued := c.queued.Load()
 	if queued {
-		progress += c.turns().progress.Load()
+		progress += c.turns.progress.Load()
 	}
-	if c.inBucket.Load() || queued && c.envelope.needsBucket() {
+	if c.inBucket.Load() || queued && c.turns.inBucket.Load() > 0 {
 		progress, stuck = progress+c.BucketProgress(), errBucketStuck
 	}
 	return progress, stuck

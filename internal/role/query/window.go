@@ -37,7 +37,7 @@ func (w *window) observe(inFlight, size int, onLink, now time.Duration) {
 		if onLink < briskPage/(4*swiftGrowth) {
 			growth *= swiftGrowth
 		}
-		w.bytes = min(w.limit()+growth, aheadMemory)
+		w.bytes = min(w.limit()+growth, mostAhead)
 	case onLink < briskPage || size < minPageBytes/2:
 		// A small page that is late has waited for something else, such as an election.
 	default:

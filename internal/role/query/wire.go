@@ -44,14 +44,15 @@ type envelope struct {
 }
 
 // class is a kind of call. A store admits each class separately, so that neither large answers nor a hanging cold store
-// shut out the others. A labelled call reads only hot time, but also the labels, which are in the cold store.
-type class struct{ large, cold, labelled bool }
+// shut out the others. A labelled call reads only hot time, but also the labels, which are in the cold store. A list
+// is a small call for many meters.
+type class struct{ large, cold, labelled, list bool }
 
 // needsBucket reports whether such a call may have to wait for the cold store.
 func (c class) needsBucket() bool { return c.cold || c.labelled }
 
-// flagLabelled marks a labelled call, in an envelope.
-const flagLabelled = 1
+// These mark calls in an envelope, beside flagLarge and flagCold. A store that does not know one ignores it.
+const flagLabelled, flagList = 1, 1 << 2
 
 // priority is a call's class and its answer's work so far, which together decide its place in a store's queue.
 type priority struct {
@@ -71,7 +72,8 @@ func flag(set bool, bit int64) int64 {
 func (e envelope) abandons() bool { return len(e.body) == 0 }
 
 func encodeEnvelope(id uint64, s priority) []byte {
-	return appendInts([]byte{wireVersion}, int64(id), flag(s.large, flagLarge)|flag(s.cold, flagCold)|flag(s.labelled, flagLabelled), s.spent)
+	flags := flag(s.large, flagLarge) | flag(s.cold, flagCold) | flag(s.labelled, flagLabelled) | flag(s.list, flagList)
+	return appendInts([]byte{wireVersion}, int64(id), flags, s.spent)
 }
 
 func decodeEnvelope(message []byte) (envelope, error) {
@@ -80,7 +82,7 @@ func decodeEnvelope(message []byte) (envelope, error) {
 		return envelope{}, err
 	}
 	id, flags := uint64(p.Int()), p.Int()
-	e := envelope{id: id, priority: priority{class{flags&flagLarge != 0, flags&flagCold != 0, flags&flagLabelled != 0}, max(0, p.Int())}}
+	e := envelope{id: id, priority: priority{class{flags&flagLarge != 0, flags&flagCold != 0, flags&flagLabelled != 0, flags&flagList != 0}, max(0, p.Int())}}
 	if p.Bad {
 		return envelope{}, errMalformed
 	}

@@ -58,6 +58,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		rt: rt, log: agent.Log, agent: agent, host: host, pledges: pledges, shared: hot.NewShared(),
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
 	}
+	s.pages.Within(agent.Memory)
 	s.pacer = newPacer(host.Scheduler.Cores())
 	s.startColdSide(openBucket)
 	s.pages.BucketProgress = s.tier.Answered

@@ -68,6 +68,10 @@ func (b *Budget) Part(name string, floor, ceiling float64) *Budget {
 	return part
 }
 
+// FloorShare returns the Budget's floor as a fraction of its ceiling. Parts whose floors add up to no more than that keep nothing
+// further from the rest of the tree.
+func (b *Budget) FloorShare() float64 { return float64(b.floor) / float64(b.ceiling) }
+
 // Ceiling returns the most that the Budget can ever hold.
 func (b *Budget) Ceiling() int64 { return b.ceiling }
 

@@ -1,13 +1,13 @@
 package admit
 
 import (
-	"encoding/binary"
 	"os"
 	"runtime"
 	"runtime/metrics"
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,7 +17,8 @@ func Thread() (id int, used time.Duration) {
 	var spent unix.Timespec
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &spent) // it cannot fail for the caller's own thread
+	// An ordinary system call would wake the runtime's monitor thread. This one cannot fail.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&spent)), 0)
 	return unix.Gettid(), time.Duration(spent.Nano())
 }
 
@@ -51,8 +52,6 @@ var bells = sync.Pool{New: func() any {
 	return b
 }}
 
-var oneRing = binary.NativeEndian.AppendUint64(nil, 1)
-
 // ringAndWait never reads the event, since the poller reports each write.
 func (b *bell) ringAndWait() {
 	rung := false
@@ -60,8 +59,9 @@ func (b *bell) ringAndWait() {
 		if rung {
 			return true
 		}
-		_, err := unix.Write(int(fd), oneRing)
-		rung = err == nil
+		ring := uint64(1)
+		_, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&ring)), unsafe.Sizeof(ring))
+		rung = errno == 0
 		return !rung
 	}
 	if b.event == nil || b.event.Read(wait) != nil || !rung {

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -32,7 +33,7 @@ type question func(*readForm) plan.Plan
 
 // ReadRoutes returns a router's endpoints for reading.
 func ReadRoutes(reader *query.Reader) []Route {
-	forms, printers := newFormGate(reader.View), newPrintJobs(reader.Cores())
+	forms, printers := newFormGate(reader.Memory, reader.View), newPrintJobs(reader.Cores())
 	routes := prometheusRoutes(reader, forms)
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
@@ -178,9 +179,9 @@ func lastRows(f *readForm, limit int) plan.Plan {
 // ReplicaRoutes returns a store's endpoint for auditing placement. Scan yields all the points that the store
 // holds under a partition.
 func ReplicaRoutes(
-	scan func(timeline.PartitionID, time.Duration) (point.Cursor[point.Series], error), view func() *cluster.View,
+	memory *admit.Budget, scan func(timeline.PartitionID, time.Duration) (point.Cursor[point.Series], error), view func() *cluster.View,
 ) []Route {
-	return newFormGate(view).routes("/v1/replicas/{partition}/readings", writeReadError, func(w http.ResponseWriter, r *http.Request) {
+	return newFormGate(memory, view).routes("/v1/replicas/{partition}/readings", writeReadError, func(w http.ResponseWriter, r *http.Request) {
 		form := newReadForm(r, nil)
 		id, err := strconv.ParseUint(r.PathValue("partition"), 10, 32)
 		if err != nil {

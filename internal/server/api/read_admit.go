@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/front"
 )
@@ -19,8 +19,8 @@ const (
 	maxReadFormBytes = 8 << 20
 	// A form of up to smallFormBytes costs no more than its connection, and never waits.
 	smallFormBytes = 8 << 10
-	// formMemory is shared by the larger forms, from before they are read until their answers end.
-	formMemory = 512 << 20
+	// The larger forms have formShare of the queries' memory, from before they are read until their answers end.
+	formShare = 0.8
 	// formWait is how long a form waits for its share.
 	formWait = 2 * time.Second
 	// A form must arrive within formGrace, and the time that its size takes at slowestForm bytes a second.
@@ -38,21 +38,21 @@ func formCost(size int64) int64 {
 
 // formGate grants a read's parameters their memory before it reads them.
 type formGate struct {
-	memory *sched.Semaphore
+	memory *admit.Budget
 	view   func() *cluster.View
 }
 
-func newFormGate(view func() *cluster.View) formGate {
-	return formGate{sched.NewSemaphore(sched.Real{}, formMemory), view}
+func newFormGate(queries *admit.Budget, view func() *cluster.View) formGate {
+	return formGate{queries.Part("forms", 0, formShare), view}
 }
 
 // routes serves a path by GET and POST. The handler finds the parameters in the request's Form, and refuse spells a failure.
 func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), handler http.HandlerFunc) []Route {
 	known, isStrict := formParameters[path]
-	admit := func(w http.ResponseWriter, r *http.Request) {
+	serve := func(w http.ResponseWriter, r *http.Request) {
 		held, err := g.parse(w, r)
 		if held > 0 {
-			defer g.memory.Release(held)
+			defer g.memory.Give(admit.Nobody, held)
 		}
 		if err == nil && isStrict {
 			err = known.check(r.Form)
@@ -69,7 +69,20 @@ func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), h
 		front.AllowInterim(r)
 		handler(w, r)
 	}
-	return []Route{{"GET " + path, auth.Read, admit}, {"POST " + path, auth.Read, admit}}
+	return []Route{{"GET " + path, auth.Read, serve}, {"POST " + path, auth.Read, serve}}
+}
+
+// take leaves as much free as it takes, so that large forms cannot shut out smaller ones. For that reason none keeps a place in a queue.
+func (g formGate) take(bytes int64) bool {
+	const poll = 20 * time.Millisecond
+	wanted := max(bytes, min(2*bytes, g.memory.Ceiling()))
+	for deadline := time.Now().Add(formWait); !g.memory.Take(admit.Nobody, wanted, 0); time.Sleep(poll) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	g.memory.Give(admit.Nobody, wanted-bytes)
+	return true
 }
 
 // parse returns the memory that it took, even if it fails.
@@ -87,15 +100,13 @@ func (g formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, err
 		}
 	}
 	if total := size + int64(len(r.URL.RawQuery)); total > smallFormBytes {
-		// A form leaves as much free as it takes, so that large ones cannot shut out smaller ones.
 		held = formCost(total)
-		if !g.memory.Acquire(2*held, formWait) {
+		if !g.take(held) {
 			// A client that is still sending would see a broken connection, and not the refusal.
 			allowBody(w, size)
 			_, _ = io.Copy(io.Discard, r.Body)
 			return 0, errFormsFull
 		}
-		g.memory.Release(held)
 	}
 	if size == 0 {
 		return held, formError(r.ParseForm())

@@ -25,7 +25,7 @@ func TestAnAnswerIsTheSameOnAnyNumberOfCores(t *testing.T) {
 	one := newReadRig(t, querytest.Points(rand.New(rand.NewPCG(1, 1)), ids, 0, 1800e9, time.Second))
 	one.Current.Clock.Horizon = 1800e9
 	reader, mux := query.NewReader(sched.Real{}, one), http.NewServeMux()
-	reader.Schedule(admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 4}))
+	reader.Within(admit.NewMemory(sched.Real{}, 0, true, true), admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 4}))
 	for _, route := range ReadRoutes(reader) {
 		mux.Handle(route.Pattern, route.Handler)
 	}

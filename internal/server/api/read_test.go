@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -43,7 +44,7 @@ func newReadRig(t *testing.T, points []querytest.Point) *readRig {
 		return querytest.Block(points[:2], 3).Scan(point.Selector{To: math.MaxInt64}), nil
 	}
 	mux := http.NewServeMux()
-	for _, route := range append(ReadRoutes(query.NewReader(sched.Real{}, c)), ReplicaRoutes(scan, c.View)...) {
+	for _, route := range append(ReadRoutes(query.NewReader(sched.Real{}, c)), ReplicaRoutes(admit.NewBudget(sched.Real{}, "pages", 1<<30), scan, c.View)...) {
 		mux.Handle(route.Pattern, route.Handler)
 	}
 	server := httptest.NewServer(mux)

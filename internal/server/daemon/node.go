@@ -163,7 +163,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	if n.Store != nil {
 		p.collect(func(m metrics) { storeMetrics(m, n.Store.Stats()) })
 		p.collect(func(m metrics) { schedulerMetrics(m, n.Host.Scheduler.Stats()) })
-		routes = append(routes, p.queries.Track(api.ReplicaRoutes(n.Store.ReplicaScan, n.Agent.View))...)
+		routes = append(routes, p.queries.Track(api.ReplicaRoutes(n.Agent.Memory.Pages, n.Store.ReplicaScan, n.Agent.View))...)
 	}
 	if slices.Contains(roles, cluster.Router) {
 		writer := router.New(n.Agent.Runtime, n.Agent, cores)
@@ -172,7 +172,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = append(routes, api.ImportRoutes(importer.New(n.Agent))...)
-		routes = slices.Concat(routes, door.writeRoutes(writer, ready), p.queries.Track(api.ReadRoutes(newReader(n))), console.Routes())
+		routes = slices.Concat(routes, door.writeRoutes(writer, ready), p.queries.Track(api.ReadRoutes(p.readerOf(n))), console.Routes())
 	}
 	return routes
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
@@ -63,7 +64,8 @@ type process struct {
 	viewRead      chan struct{}
 	agent         *member.Agent
 	queries       api.Queries
-	proving       sync.Mutex // its trials of a bucket share one object
+	reader        *query.Reader // see readerOf
+	proving       sync.Mutex    // its trials of a bucket share one object
 	bucketProblem atomic.Pointer[cluster.Problem]
 }
 

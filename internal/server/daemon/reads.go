@@ -9,11 +9,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// newReader returns a Reader whose large answers give way to the writes.
-func newReader(n *node.Node) *query.Reader {
-	reader := query.NewReader(n.Agent.Runtime, n.Agent)
-	reader.Schedule(n.Agent.Scheduler)
-	return reader
+// readerOf returns the one Reader that a process's queries and exports share.
+func (p *process) readerOf(n *node.Node) *query.Reader {
+	if p.reader == nil {
+		p.reader = query.NewReader(n.Agent.Runtime, n.Agent)
+		p.reader.Within(n.Agent.Memory, n.Agent.Scheduler)
+	}
+	return p.reader
 }
 
 // serveExports makes a store do its share of exports.
@@ -33,5 +35,5 @@ func (p *process) serveExports(n *node.Node) {
 		}
 		return objects, err
 	}
-	(&bulkexport.Service{Agent: n.Agent, Reader: newReader(n), Open: open, Judge: final}).Serve()
+	(&bulkexport.Service{Agent: n.Agent, Reader: p.readerOf(n), Open: open, Judge: final}).Serve()
 }

@@ -33,7 +33,7 @@ func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
 	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), points)
 	cluster.SetTiers(querytest.Tiers{ColdBelow: hour / 4})
 	reader := query.NewReader(sched.Real{}, cluster)
-	reader.Schedule(admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 2 * maxBatches}))
+	reader.Within(admit.NewMemory(sched.Real{}, 0, true, true), admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 2 * maxBatches}))
 	engine := NewEngine(reader)
 	engine.pushesDown = false
 	for expr, wanted := range map[string]int{

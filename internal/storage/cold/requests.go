@@ -28,18 +28,22 @@ type requestQueue struct {
 	mu      sync.Mutex
 	batches []*requestBatch // those with reads that have not begun
 	running int             // the weight of those that have begun and not ended
+	// awaiting is set while a read waits for processor time. Meanwhile no other begins, so tasks are started only as fast as they can run.
+	awaiting bool
 }
 
 type requestBatch struct {
+	awaitTurn                 func()
 	read                      func(i int) error
 	reads, weight, begun, due int
 	err                       error
 	done                      sched.Signal
 }
 
-// start adds a batch of at least one read, each of some weight. What it returns may be called once, and gives the first failure.
-func (q *requestQueue) start(reads, weight int, read func(i int) error) (wait func() error) {
-	b := &requestBatch{read: read, reads: reads, weight: weight, due: reads, done: q.rt.NewSignal()}
+// start adds a batch of at least one read, each of some weight. Each begins once awaitTurn has returned. What start returns may be called
+// once, and gives the first failure.
+func (q *requestQueue) start(reads, weight int, awaitTurn func(), read func(i int) error) (wait func() error) {
+	b := &requestBatch{awaitTurn: awaitTurn, read: read, reads: reads, weight: weight, due: reads, done: q.rt.NewSignal()}
 	q.mu.Lock()
 	q.batches = append(q.batches, b)
 	q.mu.Unlock()
@@ -54,19 +58,19 @@ func (q *requestQueue) start(reads, weight int, read func(i int) error) (wait fu
 func (q *requestQueue) take() (b *requestBatch, i int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.batches) == 0 || q.running >= requestsAtOnce {
+	if len(q.batches) == 0 || q.awaiting || q.running >= requestsAtOnce {
 		return nil, 0
 	}
-	b = q.batches[0]
+	b, q.awaiting = q.batches[0], true
 	if b.begun, q.running = b.begun+1, q.running+b.weight; b.begun == b.reads {
 		q.batches[0], q.batches = nil, q.batches[1:]
 	}
 	return b, b.begun - 1
 }
 
-// hire starts a task for each read that may begin.
+// hire starts a task for the next read, if that may begin.
 func (q *requestQueue) hire() {
-	for b, i := q.take(); b != nil; b, i = q.take() {
+	if b, i := q.take(); b != nil {
 		q.rt.Go(func() { q.work(b, i) })
 	}
 }
@@ -74,6 +78,11 @@ func (q *requestQueue) hire() {
 // work makes a read, and then others for as long as one may begin.
 func (q *requestQueue) work(b *requestBatch, i int) {
 	for b != nil {
+		b.awaitTurn()
+		q.mu.Lock()
+		q.awaiting = false
+		q.mu.Unlock()
+		q.hire()
 		err := b.read(i)
 		q.mu.Lock()
 		if b.err, b.due, q.running = cmp.Or(b.err, err), b.due-1, q.running-b.weight; b.due == 0 {
@@ -81,6 +90,5 @@ func (q *requestQueue) work(b *requestBatch, i int) {
 		}
 		q.mu.Unlock()
 		b, i = q.take()
-		q.hire()
 	}
 }

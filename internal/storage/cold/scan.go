@@ -75,7 +75,11 @@ func (t *Tier) readAheadOf(sel point.Selector) summary.ReadAhead {
 		if sel.Bulk {
 			weight = weightOf(bytes/int64(reads), t.Cores)
 		}
-		wait := queue.start(reads, weight, read)
+		awaitTurn := func() {}
+		if sel.AwaitFetch != nil {
+			awaitTurn = func() { sel.AwaitFetch(bytes / int64(reads)) }
+		}
+		wait := queue.start(reads, weight, awaitTurn, read)
 		return func() (err error) {
 			w.run(func() { err = wait() })
 			return err
