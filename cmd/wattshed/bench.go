@@ -68,6 +68,9 @@ func (f *benchFlags) runLocally(cmd *cobra.Command) (*bench.Report, error) {
 	if f.killAt > 0 {
 		f.run.Beside = append(f.run.Beside, bed.Outage(f.killAt, f.killFor, cmd.ErrOrStderr()))
 	}
+	if f.pageCache > 0 {
+		f.run.Beside = append(f.run.Beside, bed.LimitPageCache(f.pageCache))
+	}
 	report, err := bed.Run(cmd.Context(), f.run)
 	return report, errors.Join(err, leaveTestbed(cmd, bed, f.keep))
 }

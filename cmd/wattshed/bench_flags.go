@@ -26,6 +26,7 @@ type benchFlags struct {
 	cpus            string
 	unsampled, keep bool
 	killAt, killFor time.Duration
+	pageCache       int64
 }
 
 // addFleetFlags adds the flags that decide which ids the fleet has.
@@ -75,6 +76,7 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	set.DurationVar(&r.Warmup, "warmup", 0, "leave this much of the start out of the waits")
 	set.DurationVar(&r.Settle, "settle", 0, "count the servers' CPU time for this long after the writes")
 	set.Float64Var(&r.QueryRate, "queries", 50, "checked queries a second, over all shards")
+	set.Float64Var(&r.Speed, "speed", 0, "with a short --interval, queries reach back so many times less far")
 	set.DurationVar(&r.ReshapeEvery, "reshape-every", 0, "ask for a split, a move, a merge or a move of 200 partitions this often")
 	set.Float64Var(&r.AuditShare, "audit-share", 1, "share of the meters and partitions that are read back")
 	set.Float64Var(&r.Cores, "cores", 0, "cores that the servers have, for the figure a core (default as many as --server-cpus)")
@@ -99,6 +101,7 @@ func (f *benchFlags) addLocalFlags(cmd *cobra.Command) {
 	f.localSet.BoolVar(&f.unsampled, "unsampled", false, "start the local cluster with no sample of the fleet's ids")
 	f.localSet.DurationVar(&f.killAt, "kill-at", 0, "kill a store of the local cluster at this time")
 	f.localSet.DurationVar(&f.killFor, "kill-for", 20*time.Second, "how long that store stays down")
+	f.localSet.Int64Var(&f.pageCache, "page-cache", 0, "keep the local cluster's files within so many `bytes` of the page cache (default no limit)")
 	f.localSet.BoolVar(&f.keep, "keep", false, "keep the local cluster's data and logs")
 	set.AddFlagSet(f.localSet)
 	f.cluster = addClusterFlags(cmd)

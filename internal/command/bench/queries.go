@@ -128,7 +128,11 @@ func (q *queries) ask(ctx context.Context, k kind, first int) (audit.Findings, e
 	r := q.run
 	earliest, _ := r.fleet.Span()
 	present := r.Fleet.Start.Add(time.Duration(r.load.reached.Load()) + time.Millisecond)
-	query := client.Query{From: present.Add(-min(k.back, present.Sub(earliest))), To: present}
+	back := min(k.back, present.Sub(earliest))
+	if r.Speed > 1 {
+		back = min(back, time.Duration(float64(k.back)/r.Speed), r.settings.HotRetention-r.settings.ColdBucket)
+	}
+	query := client.Query{From: present.Add(-back), To: present}
 	meters := r.roster.Slice(first, k.meters)
 	if query.Meters = meters.IDs(); k.meters == 0 {
 		query.Prefix = r.roster.Meter(first).Neighbourhood()

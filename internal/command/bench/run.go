@@ -50,6 +50,9 @@ type Config struct {
 	QueryRate    float64       `json:"query_rate"`
 	ReshapeEvery time.Duration `json:"reshape_every_ns"`
 	AuditShare   float64       `json:"audit_share"`
+	// Speed, if above 1, says that time runs so many times as fast as in a real cluster. Queries then reach back as many reports as real
+	// ones do, but like those they stay within the hot retention.
+	Speed float64 `json:"speed,omitempty"`
 	// Cores is how many the servers were given, or zero if that is unknown.
 	Cores float64 `json:"cores"`
 	// OtherProcesses names, by HTTP address, the servers that are no nodes, such as a cold store.
@@ -68,7 +71,7 @@ func (c Config) Check() error {
 		return errors.New("shards need a common start time")
 	case !(c.AuditShare > 0 && c.AuditShare <= 1):
 		return errors.New("the audited share must be above 0 and at most 1")
-	case c.Connections < 0 || c.QueryRate < 0 || c.Cores < 0 || min(c.Warmup, c.Settle, c.ReshapeEvery) < 0:
+	case c.Connections < 0 || c.QueryRate < 0 || c.Cores < 0 || c.Speed < 0 || min(c.Warmup, c.Settle, c.ReshapeEvery) < 0:
 		return errors.New("a count, rate or time cannot be negative")
 	case c.Warmup >= c.Fleet.Duration:
 		return errors.New("the warm-up must be shorter than the duration")

@@ -148,6 +148,15 @@ func (f *file) render(path string) []byte {
 // Build compiles the tests of the packages in the given folders into dir. Each program is named after the
 // last element of its folder, followed by ".test".
 func (t *Tree) Build(dir string, folders ...string) error {
+	return t.compile([]string{"test", "-c", "-vet=off"}, dir, folders)
+}
+
+// BuildProgram compiles the command in a folder into dir.
+func (t *Tree) BuildProgram(dir, folder string) error {
+	return t.compile([]string{"build"}, dir, []string{folder})
+}
+
+func (t *Tree) compile(command []string, dir string, folders []string) error {
 	contents := map[string][]byte{}
 	for name, f := range t.files {
 		path := filepath.Join(t.root, name)
@@ -169,7 +178,7 @@ func (t *Tree) Build(dir string, folders ...string) error {
 	if err := os.WriteFile(overlay, list, 0o600); err != nil {
 		return err
 	}
-	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", dir+"/")
+	build := exec.Command("go", append(command, "-overlay", overlay, "-o", dir+"/")...)
 	for _, folder := range folders {
 		build.Args = append(build.Args, "./"+folder)
 	}
