@@ -59,6 +59,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
 	}
 	s.pages.Within(agent.Memory)
+	s.shared.CacheIn(agent.Memory.Caches)
 	s.pacer = newPacer(host.Scheduler.Cores())
 	s.startColdSide(openBucket)
 	s.pages.BucketProgress = s.tier.Answered

@@ -46,6 +46,9 @@ type Shared struct {
 // NewShared returns the Shared for one process.
 func NewShared() *Shared { return &Shared{cache: block.NewCache(blockCacheBytes)} }
 
+// CacheIn lets the engines keep parts of their files in memory while points are looked up there. It must come before any is opened.
+func (s *Shared) CacheIn(memory *admit.Budget) { s.windows.Caches = memory }
+
 // MeterBytes returns the memory that the engines' tables of meters take.
 func (s *Shared) MeterBytes() int64 { return s.windows.Tables() }
 

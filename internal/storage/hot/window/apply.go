@@ -45,12 +45,14 @@ type applier struct {
 	}
 
 	suspects []placed // the points that may have come before
-	deferred []deferred
+	deferred []placed // those of them that the files may hold
+	probes   [run.MaxProbes]run.Probe
+	sought   []sought
 	stored   row // of the suspect in hand
 	offered  point.Sparse
 	single   word.Packer
 	searcher searcher
-	wanted   []run.Want // for each deferred suspect
+	wanted   []run.Want // for each sought suspect
 }
 
 // placed is a point of the batch, with the number of its meter.

@@ -115,7 +115,9 @@ type Flush struct {
 func (w *Window) Freeze() *Flush {
 	c := &Flush{window: w, blindBelow: w.blindBelow, cutBelow: w.lateBelow, began: w.cfg.Runtime.Elapsed()}
 	w.applier.learners.endPeriod()
-	w.applier.searcher.ranks.DropIdle()
+	if w.applier.searcher.recall.DropIdle(); w.cfg.Shared.short(nearlyFull) {
+		w.applier.searcher.recall.DropPages()
+	}
 	w.lock.Lock()
 	defer w.lock.Unlock()
 	w.update(func(next *contents) {

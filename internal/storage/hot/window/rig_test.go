@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -93,13 +94,22 @@ type rig struct {
 func newRig(t *testing.T, lateWindow time.Duration) *rig {
 	r := &rig{T: t, fs: &countingFS{OS: disk.OS(t.TempDir())}}
 	r.cfg = testConfig(sched.Real{}, r.fs, lateWindow)
+	r.cacheUpTo(0)
 	r.reopen()
 	t.Cleanup(func() {
 		if r.window.Close(); r.cfg.Shared.Unflushed() != 0 {
 			t.Errorf("a closed window holds %d bytes of memtables", r.cfg.Shared.Unflushed())
 		}
+		if used := r.cfg.Shared.Caches.Used(); used != 0 {
+			t.Errorf("a closed window holds %d bytes of caches", used)
+		}
 	})
 	return r
+}
+
+// cacheUpTo sets the memory for recalled pages, from the next reopen on.
+func (r *rig) cacheUpTo(bytes int64) {
+	r.cfg.Shared.Caches = admit.NewBudget(sched.Real{}, "caches", bytes)
 }
 
 func (r *rig) reopen() {

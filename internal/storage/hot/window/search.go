@@ -1,6 +1,7 @@
 package window
 
 import (
+	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -13,7 +14,7 @@ type searcher struct {
 	runs     []*runFile
 	early    int64
 	finder   run.Finder
-	ranks    run.RankCache // by the numbers of the table that has the identity
+	recall   run.Recall // its ranks go by the numbers of the table that has the identity
 	identity uint64
 	rows     word.Batch
 	blocks   []blockSearch
@@ -26,16 +27,45 @@ type blockSearch struct {
 	err error
 }
 
-// begin prepares to find some points, which are in order of meter and time. End must follow.
-func (s *searcher) begin(c *contents, wanted []run.Want) {
+// follow turns to the files and the table of some contents.
+func (s *searcher) follow(c *contents) {
 	if !slices.Equal(s.runs, c.runs) {
 		s.runs = c.runs
 		s.finder.Reset()
 	}
-	if identity := c.live().table.identity; identity != s.identity {
-		s.ranks, s.identity = run.RankCache{}, identity
+	if t := c.live().table; t.identity != s.identity {
+		s.recall.RankCache, s.identity = run.RankCache{Number: t.Number}, t.identity
 	}
-	s.early, s.finder.Cache = c.early, &s.ranks
+	s.early, s.finder.Recall = c.early, &s.recall
+}
+
+// probe looks for at most run.MaxProbes points in what has been recalled of the files. The latest run that has a point has all of it.
+func (s *searcher) probe(c *contents, probes []run.Probe) {
+	oldest, newest := int64(math.MaxInt64), int64(0)
+	for i := range probes {
+		p := &probes[i]
+		oldest, newest = min(oldest, p.From), max(newest, p.From)
+		p.Unknown = slices.ContainsFunc(c.blocks, func(b *Block) bool { return b.overlaps(p.From, p.To) })
+	}
+	var buffer [run.MaxProbes]*run.Probe
+	for _, r := range slices.Backward(s.runs) {
+		if !r.Overlaps(oldest, newest+1) {
+			continue
+		}
+		open := buffer[:0]
+		for i := range probes {
+			if p := &probes[i]; p.IsOpen() && s.mayHold(r, p.From) {
+				open = append(open, p)
+			}
+		}
+		if len(open) > 0 {
+			s.recall.Look(r.Run, open)
+		}
+	}
+}
+
+// begin prepares to find some points, which are in order of meter and time. End must follow.
+func (s *searcher) begin(c *contents, wanted []run.Want) {
 	for _, b := range c.blocks {
 		sel := point.Selector{From: b.Info().From, To: b.Info().To}
 		for _, w := range wanted {

@@ -17,20 +17,19 @@ type row struct {
 	point.Sparse
 }
 
-// deferred is a suspect that the files may hold. It has its meter's id at hand, so that sorting misses no cache.
-type deferred struct {
+// sought is a suspect that only a read of the files can settle. It has its meter's id at hand, so that sorting misses no cache.
+type sought struct {
 	placed
 	key uint64 // the id's point.LeadKey
 	id  []byte
 }
 
-// applySuspects settles the suspects of the current sheet, or defers those that need a look-up in the files.
+// applySuspects settles the suspects of the current sheet, or defers those that the files may hold.
 func (a *applier) applySuspects() error {
 	for _, s := range a.suspects {
-		holder := a.findInMemory(s)
-		if holder == nil && a.mayBeInFiles(s) {
-			a.deferred = append(a.deferred, deferred{s, point.LeadKey(a.idOf(s)), a.idOf(s)})
-		} else if err := a.settle(s, holder); err != nil {
+		if a.mayBeInFiles(s) {
+			a.deferred = append(a.deferred, s)
+		} else if err := a.settle(s, a.findInMemory(s)); err != nil {
 			return err
 		}
 	}
@@ -64,10 +63,50 @@ func (a *applier) findInMemory(s placed) *memtable {
 	return nil
 }
 
-// applyDeferred reads the files with no lock held, and in their own order, so that neighbours share a page.
-func (a *applier) applyDeferred() (unread error) {
+// applyDeferred settles first the suspects that need no read, and then the others.
+func (a *applier) applyDeferred() error {
+	a.sought = a.sought[:0]
+	a.searcher.follow(&a.version.contents)
+	for some := range slices.Chunk(a.deferred, run.MaxProbes) {
+		if err := a.applyRecalled(some); err != nil {
+			return err
+		}
+	}
+	return a.applySought()
+}
+
+// applyRecalled settles the suspects that memory knows enough of. That cannot change the outcome of an earlier one of the same point which
+// it leaves to be sought, since that one has a field that the files lack, and then no later one with such a field is settled here either.
+func (a *applier) applyRecalled(suspects []placed) error {
+	probes := a.probes[:len(suspects)]
+	for i, s := range suspects {
+		time := a.pts.Times[s.at]
+		probes[i] = run.Probe{Want: run.Want{ID: a.idOf(s), From: time, To: time + 1, Number: s.meter}}
+	}
+	a.searcher.probe(&a.version.contents, probes)
+	a.lock.Lock()
+	defer a.lock.Unlock()
+	for i, s := range suspects {
+		p, holder := &probes[i], a.findInMemory(s)
+		a.pts.Row(&a.offered, s.at)
+		if holder == nil && p.Row != nil {
+			a.stored.found = true
+			p.Frame.Join(&a.stored.Sparse, p.Row)
+			p.Unknown = a.offered.Fields&^a.stored.Fields != 0 // It may be written again, and only the file has its partition.
+		}
+		if holder == nil && p.Unknown {
+			a.sought = append(a.sought, sought{s, point.LeadKey(p.ID), p.ID})
+		} else if err := a.settleOffered(s, holder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applySought reads the files with no lock held, and in their own order, so that neighbours share a page.
+func (a *applier) applySought() (unread error) {
 	times := a.pts.Times
-	slices.SortFunc(a.deferred, func(x, y deferred) int {
+	slices.SortFunc(a.sought, func(x, y sought) int {
 		switch {
 		case x.key != y.key:
 			return cmp.Compare(x.key, y.key)
@@ -77,12 +116,12 @@ func (a *applier) applyDeferred() (unread error) {
 		return cmp.Or(cmp.Compare(times[x.at], times[y.at]), x.at-y.at)
 	})
 	a.wanted = a.wanted[:0]
-	for _, s := range a.deferred {
+	for _, s := range a.sought {
 		a.wanted = append(a.wanted, run.Want{ID: s.id, From: times[s.at], To: times[s.at] + 1, Number: s.meter})
 	}
 	a.searcher.begin(&a.version.contents, a.wanted)
 	defer a.searcher.end()
-	for i, s := range a.deferred {
+	for i, s := range a.sought {
 		if i%run.MaxAhead == 0 {
 			a.searcher.readAhead(a.wanted[i:min(i+run.MaxAhead, len(a.wanted))])
 		}
@@ -105,8 +144,13 @@ func (a *applier) applyDeferred() (unread error) {
 
 // settle sets a suspect's outcome, given which memtable has what is stored of it, and stores what is new.
 func (a *applier) settle(s placed, holder *memtable) error {
-	stored, time, m := &a.stored, a.pts.Times[s.at], a.version.live()
 	a.pts.Row(&a.offered, s.at)
+	return a.settleOffered(s, holder)
+}
+
+// settleOffered is settle once offered has the suspect's values.
+func (a *applier) settleOffered(s placed, holder *memtable) error {
+	stored, time, m := &a.stored, a.pts.Times[s.at], a.version.live()
 	a.outcomes[s.at] = join(&stored.Sparse, &a.offered)
 	switch {
 	case a.outcomes[s.at] != point.Stored:

@@ -20,16 +20,33 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // Shared is what all the windows of a process share. The zero Shared is ready for use.
 type Shared struct {
+	// Caches grants the memory for recalled pages of runs. Without it none are recalled.
+	Caches *admit.Budget
+
 	chunks    region.Pool  // for memtables
 	tables    atomic.Int64 // bytes in live tables
 	peak      atomic.Int64 // see LimitTables
 	memory    atomic.Int64 // see LimitMemory
 	unflushed atomic.Int64 // bytes in memtables
 	thinning  atomic.Bool  // a window holds two tables; only one may at a time
+}
+
+// caches is a run.Memory that never waits.
+type caches struct{ *admit.Budget }
+
+func (c caches) Take(bytes int64) bool {
+	return c.Budget != nil && c.Free() >= bytes && c.Budget.Take(admit.Nobody, bytes, 0)
+}
+
+func (c caches) Give(bytes int64) {
+	if c.Budget != nil {
+		c.Budget.Give(admit.Nobody, bytes)
+	}
 }
 
 // Unflushed returns how many bytes of memory the points that wait for a flush take.
@@ -162,6 +179,7 @@ func Open(cfg Config, state State, sealed int64) (*Window, error) {
 	}
 	w.owned.Add(state.Files()...)
 	w.applier.Window = w
+	w.applier.searcher.recall = run.Recall{Memory: caches{cfg.Shared.Caches}, Pool: &cfg.Shared.chunks}
 	return w, nil
 }
 
@@ -239,6 +257,7 @@ func (w *Window) Close() {
 	if w.pending != nil {
 		w.pending.frozen.Release()
 	}
+	w.applier.searcher.recall.DropPages()
 	w.current.live().table.count(w.cfg.Shared, 0)
 	w.current.Release()
 }

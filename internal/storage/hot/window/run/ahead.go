@@ -13,7 +13,7 @@ const MaxAhead = 32
 type Want struct {
 	ID       []byte
 	From, To int64
-	Number   uint32 // for a Finder with a Cache
+	Number   uint32 // for a Finder with a Recall
 }
 
 // BeginRanks begins the reads that give the ranks of the wanted meters. It reports whether BeginRows would have to wait for them.
@@ -25,7 +25,7 @@ func (f *Finder) BeginRanks(runs []*Run, wants []Want) (waits bool) {
 		}
 		f.rosters = append(f.rosters, r.Roster)
 		for i, last := 0, -1; i < len(wants); i++ {
-			if f.Cache.has(wants[i].Number) {
+			if f.cache().has(wants[i].Number) {
 				continue // Other rosters seldom have it too.
 			}
 			if f.ChooseWanted(&wants[i]); !r.Roster.keys.Admits(f.hash) {

@@ -11,8 +11,9 @@ import (
 
 // Finder reads single meters from runs. The zero Finder is ready for use, by one task at a time.
 type Finder struct {
-	// Cache may be nil. Otherwise every meter must be chosen by a Want, whose Number stands for that meter alone.
-	Cache *RankCache
+	// Recall may be nil. Otherwise it learns from the Finder's look-ups, and every meter must be chosen by a Want, whose Number
+	// stands for that meter alone.
+	Recall *Recall
 
 	id      []byte
 	number  uint32
@@ -67,13 +68,20 @@ func (f *Finder) ChooseWanted(w *Want) {
 	f.number = w.Number
 }
 
+func (f *Finder) cache() *RankCache {
+	if f.Recall == nil {
+		return nil
+	}
+	return &f.Recall.RankCache
+}
+
 func (f *Finder) rankIn(roster *Roster) (uint32, error) {
 	for _, known := range f.ranks {
 		if known.roster == roster {
 			return known.rank, nil
 		}
 	}
-	if rank, known := f.Cache.get(roster, f.number); known {
+	if rank, known := f.cache().of(roster).get(f.number); known {
 		return rank, nil
 	}
 	if !roster.keys.Admits(f.hash) {
@@ -83,11 +91,10 @@ func (f *Finder) rankIn(roster *Roster) (uint32, error) {
 	if err != nil {
 		return End, err
 	}
-	if found {
-		f.Cache.put(roster, f.number, rank)
-	} else {
+	if !found {
 		rank = End
 	}
+	f.cache().learn(roster, f.number, rank, &f.roster)
 	f.ranks = append(f.ranks, ranked{roster, rank})
 	return rank, nil
 }
@@ -114,5 +121,7 @@ func (f *Finder) Collect(dst *word.Batch, r *Run, sel *point.Selector) (until in
 	}
 	c := f.cursorFor(r)
 	c.pages.wait = sel.Wait
-	return c.collect(dst, r, rank, sel)
+	until, err = c.collect(dst, r, rank, sel)
+	f.Recall.noteLookUp(c)
+	return until, err
 }
