@@ -99,6 +99,9 @@ var storageBugs = []bug{
 	{"a thinned table forgets its meters' times", ordinary, []edit{
 		{"storage/hot/window/meters/thin.go", "*t.next.states.At(renumbered) = *s", "if s != nil {\n*t.next.states.At(renumbered) = state{until: 1}\ncontinue\n}"},
 	}},
+	{"a late point is not compared with the leader's own postings", directed("storage/hot", "TestBacklogsThatAreSentAgainAgreeWithAPlainMap"), []edit{
+		{"storage/hot/annex/lookup.go", "return from < c.seenBelow[m]", "return from < 0"},
+	}},
 	{"a flush leaves the bounds of filed times as they were", ordinary, []edit{
 		{"storage/hot/window/checkpoint.go", "\t\tw.markFiled()\n", ""},
 	}},

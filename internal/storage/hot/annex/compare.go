@@ -64,13 +64,13 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	expected, files := g.after(b.Ahead)
 	c := newComparison(b.Points, places, max(g.Fields, b.Points.Fields, mostFields(files)), b.Job)
 	sources, known := slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
+	known.follow(expected)
 	for _, f := range files {
 		s := SourceOf(f.points)
-		s.filter = known.filters.of(f)
+		s.filter, s.seen = known.filters.of(f), f.PostedFrom > known.seenAfter
 		sources = append(sources, s)
 	}
 	known.filters.dropUnused()
-	known.follow(expected.Postings)
 	if err := c.lookUp(sources, known, g.Floor); err != nil {
 		return nil, err
 	}
@@ -115,13 +115,14 @@ type comparison struct {
 	job    *admit.Job
 
 	// The distinct points are numbered in that order. Those of meter m are from starts[m] up to starts[m+1].
-	meters []string
-	hashes []uint64 // of the meters
-	starts []int
-	times  []int64
-	firsts []int         // where the points of each meter begin, and where those of the last end
-	stored []point.Value // what the group has of each, a row after a row
-	under  []uint32      // the partition of each
+	meters    []string
+	hashes    []uint64 // of the meters
+	starts    []int
+	times     []int64
+	firsts    []int         // where the points of each meter begin, and where those of the last end
+	stored    []point.Value // what the group has of each, a row after a row
+	under     []uint32      // the partition of each
+	seenBelow []int64       // by meter, that of its vacancy before this batch
 }
 
 func newComparison(all *batch.Points, places []int32, fields int, job *admit.Job) *comparison {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
 // One scan has one span of time for all its meters. In a file with over deepRows for each meter, which take several chunks, it therefore
@@ -20,6 +21,7 @@ type Source struct {
 
 	deep   bool
 	filter *filter // may be nil
+	seen   bool    // the Vacancies have seen its rows, and those of all later sources
 }
 
 // SourceOf returns the Source of a file.
@@ -31,6 +33,7 @@ func SourceOf(file *block.Reader[point.Series]) Source {
 // lookUp finds what the group has of the points, and brings the vacancies up to date as if all were stored.
 func (c *comparison) lookUp(sources []Source, known *Vacancies, floor int64) error {
 	var unknown, inOrder []int
+	c.seenBelow = make([]int64, len(c.meters))
 	// A meter has a step only if it is to get a new expectation.
 	vacancies, steps := known.of(c.meters, c.byArrival()), make([]int64, len(c.meters))
 	for m, v := range vacancies {
@@ -45,7 +48,7 @@ func (c *comparison) lookUp(sources []Source, known *Vacancies, floor int64) err
 				}
 			}
 		}
-		v.last = last
+		c.seenBelow[m], v.seenBelow, v.last = v.seenBelow, max(v.seenBelow, last+1), last
 	}
 	err := c.findStored(sources, unknown, steps, func(m int, later *point.Series) {
 		known.expected(vacancies[m]).learn(later, vacancies[m].last, steps[m])
@@ -119,6 +122,12 @@ func (c *comparison) search(sources []Source, meters []int, skip point.FieldSet,
 	q := &question{sel: point.Selector{Fields: c.fields, Skip: skip}}
 	for i := range sources {
 		s := &sources[i]
+		if s.seen && (i == 0 || !sources[i-1].seen) {
+			meters = held.Keep(meters, func(m int) bool {
+				from, _ := wanted(m, anySource)
+				return from < c.seenBelow[m]
+			})
+		}
 		if s.From >= all.To || s.To <= all.From {
 			continue
 		}
