@@ -76,6 +76,9 @@ func (f *file) Info() Info { return f.info }
 // Meters returns how many meters the file has, or 0 if it does not say.
 func (f *file) Meters() int64 { return f.meters }
 
+// Linked reports whether each page that is read is checked against the hash in the file's name.
+func (f *file) Linked() bool { return f.linked }
+
 // Memory returns about how many bytes the Reader holds.
 func (f *file) Memory() int64 { return f.root.bytes() + 256 }
 

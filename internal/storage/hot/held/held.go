@@ -37,7 +37,11 @@ type File struct {
 	Size   int64
 	Index  int64 // the bytes of memory that its reader holds
 	Source disk.File
+	linked bool // see Reader
 }
+
+// Unlinked returns those of some files whose pages prove nothing as they are read. Only earlier releases wrote such files.
+func Unlinked(files []*File) []*File { return Keep(files, func(f *File) bool { return !f.linked }) }
 
 // Prove reads some files of a folder whole, and fails unless each is the file of its name. A page's checksum does not say whose page it
 // is, so work whose output will replace every replica's inputs calls this first.
@@ -67,7 +71,11 @@ func (o *Opener) Release() {
 }
 
 // Reader is what reads a File.
-type Reader interface{ Memory() int64 }
+type Reader interface {
+	Memory() int64
+	// Linked reports whether it checks each page that it reads against the hash in the file's name.
+	Linked() bool
+}
 
 // Open opens a file, and reads none of it.
 func (o *Opener) Open(name string) (*File, error) {
@@ -93,7 +101,7 @@ func Open[R Reader](o *Opener, name string, index func(io.ReaderAt, int64, strin
 		reader, err = index(f.Source, f.Size, path.Join(o.Dir, name))
 	}
 	if err == nil {
-		f.Index = reader.Memory()
+		f.Index, f.linked = reader.Memory(), reader.Linked()
 	}
 	return f, reader, err
 }

@@ -119,7 +119,7 @@ func (s *Shelf) fill(out io.Writer, b *build) (block.Info, error) {
 				err = held.Prove(s.cfg.Dir, func() error {
 					job.Yield()
 					return s.cfg.Stopped()
-				}, b.files...)
+				}, held.Unlinked(b.files)...)
 			}
 			return info, err
 		}

@@ -106,6 +106,9 @@ type file struct {
 	head    int // the bytes that each page has before its content
 }
 
+// Linked reports whether each page that is read is checked against the hash in the file's name.
+func (f *file) Linked() bool { return f.version == linkedVersion }
+
 func (f *file) pages() int { return len(f.starts) - 1 }
 
 func (f *file) corrupt(offset int64, reason string) error {
