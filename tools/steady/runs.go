@@ -51,6 +51,8 @@ var hoursAsMinutes = []plant.Edit{
 	{File: "storage/summary/format.go", Old: "int64(time.Hour), int64(24 * time.Hour)", New: "int64(time.Minute), int64(2 * time.Minute)"},
 	{File: "storage/summary/format.go", Old: "slabBuckets = 96", New: "slabBuckets = 24"},
 	{File: "storage/summary/format.go", Old: "w.To-w.From <= 2*w.slab()", New: "w.To-w.From < 2*w.slab()"},
+	// A follower's copies are too small to leave the page cache as they are written.
+	{File: "seam/disk/sealed.go", Old: "name = sealedName(w.stem,", New: "if w.sink.uncached {\nuncache(w.sink.file)\n}\nname = sealedName(w.stem,"},
 	{File: "storage/hot/sealed/limits.go", Old: "\treturn l\n", New: "\tl.Spans = []int64{l.Spans[0], int64(time.Minute), int64(2 * time.Minute)}\n\treturn l\n"},
 	{File: "storage/cold/ages.go", Old: "\treturn a\n", New: "\ta.widths, a.scrub = []int64{int64(2 * time.Minute), int64(4 * time.Minute)}, month\n\treturn a\n"},
 }

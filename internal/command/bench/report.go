@@ -17,7 +17,9 @@ const ReportVersion = 2
 // The gates that a run must pass to count.
 const (
 	maxP99Milliseconds = 250
-	maxBytesPerCore    = 4 << 30
+	// maxQueryMilliseconds only shows that queries keep up with their rate.
+	maxQueryMilliseconds = 5000
+	maxBytesPerCore      = 4 << 30
 	// maxBacklogPerProcess allows for the entries that are in flight at any moment.
 	maxBacklogPerProcess = 500
 	maxArrearsSeconds    = 30
@@ -146,6 +148,10 @@ func (r *Report) judgeGates() {
 	miss(r.Config.QueryRate == 0, "no queries ran beside the writes")
 	miss(r.WorstWindowP99 >= maxP99Milliseconds, "a window's p99 wait was %.0f ms, not under %d", r.WorstWindowP99, maxP99Milliseconds)
 	miss(r.WorstCutoverP99 >= maxP99Milliseconds, "a cutover's p99 wait was %.0f ms, not under %d", r.WorstCutoverP99, maxP99Milliseconds)
+	for _, k := range kinds {
+		p99 := r.Queries.Waits[k.name].P99
+		miss(p99 >= maxQueryMilliseconds, "queries of %s fell behind, to a p99 wait of %.0f ms", k.name, p99)
+	}
 	miss(s.Backlog > maxBacklogPerProcess*float64(s.Processes), "%.0f log entries were waiting to be applied at the end", s.Backlog)
 	miss(s.PeakArrears > maxArrearsSeconds, "a store's background work was %.0f s overdue", s.PeakArrears)
 	miss(r.Config.Cores > 0 && s.PeakResident > maxBytesPerCore*r.Config.Cores, "the servers held %s, over 4 GiB a core", size(s.PeakResident))

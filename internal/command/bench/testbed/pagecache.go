@@ -6,23 +6,30 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
 const evictEvery = 100 * time.Millisecond
 
 // LimitPageCache returns work for bench.Config.Beside that keeps the cluster's files within so many bytes of the page cache, as a
-// machine with little memory would. The files that were written last stay. It needs no privilege, and a folder that is on a disk.
+// machine with little memory would. The files that were written last stay, except the cold store's, which a kernel would drop first
+// since they are read once at most. It needs no privilege, and a folder that is on a disk.
 func (t *Testbed) LimitPageCache(bytes int64) func(context.Context) {
 	return func(ctx context.Context) {
 		for bench.Sleep(ctx, evictEvery) {
 			room := bytes
 			for _, file := range newestFirst(t.Dir) {
-				room -= keepCached(file.path, file.Size(), room)
+				if strings.HasPrefix(file.path, filepath.Join(t.Dir, local.ColdStore)) {
+					keepCached(file.path, file.Size(), 0)
+				} else {
+					room -= keepCached(file.path, file.Size(), room)
+				}
 			}
 		}
 	}

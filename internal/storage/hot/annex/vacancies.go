@@ -30,7 +30,7 @@ type Vacancies struct {
 	postings uint64 // the vacancies and expectations hold while the catalog has this digest of postings
 	// They have seen every row of the annexes that were posted after seenAfter, unless they had no room for its meter.
 	seenAfter int64
-	begun bool // follow has been called
+	begun     bool // follow has been called
 	// There may be millions, so they hold no pointer for the garbage collector to follow.
 	all    []vacancy // in order of arrival
 	ids    []byte
