@@ -31,7 +31,7 @@ func (p *Parser) Alike(stage *batch.Stage) (lines int) {
 		if !ok || count > uint64(p.maxCount) || i+known.length-at > MaxLineLen {
 			break
 		}
-		time, room := p.nanoseconds(int64(count)), stage.Room()
+		time, room := nanoseconds(int64(count), p.unit), stage.Room()
 		known.form.Begin((*batch.Head)(room[:]), to-from, time)
 		if known.short && known.writeCodes(t, room) {
 			copyMeter(room[known.form.MeterAt():], s[from:], to-from)

@@ -67,15 +67,15 @@ func (p *Parser) parseTime(s []byte, start int) Fault {
 	case err != nil || count > p.maxCount || count < -p.maxCount:
 		return p.blame(TimeOutOfRange, s[start:end])
 	}
-	p.Time = p.nanoseconds(count)
+	p.Time = nanoseconds(count, p.unit)
 	return 0
 }
 
 // nanoseconds converts a timestamp that is within maxCount. With AnyUnit, it takes the coarsest unit that keeps the
 // timestamp before the year 2128, as InfluxDB 3 does.
-func (p *Parser) nanoseconds(count int64) int64 {
-	if p.unit > 0 {
-		return count * p.unit
+func nanoseconds(count, unit int64) int64 {
+	if unit > 0 {
+		return count * unit
 	}
 	const latest = 5e18
 	for range 3 {

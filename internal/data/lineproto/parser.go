@@ -138,7 +138,7 @@ func (p *Parser) readKnownTail(s []byte, i, length int) bool {
 	}
 	p.setFields(known.fields)
 	count, ok := known.readCount(t)
-	p.Time = p.nanoseconds(int64(count))
+	p.Time = nanoseconds(int64(count), p.unit)
 	return ok && count <= uint64(p.maxCount) && known.readValues(t, p.Values)
 }
 

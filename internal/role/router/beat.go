@@ -12,7 +12,7 @@ import (
 const callsPerBeat, longestRound = 56, 4
 
 // keepTime is the router's one task, which runs while it has requests. On each beat it lets the lanes send their
-// parcels and refuse the overdue ones, so no request needs a timer.
+// parcels, and refuses what has waited for too long, so no request needs a timer.
 func (r *Router) keepTime() {
 	sleep, beat, calls := r.rt.NewSignal(), r.agent.Beat(), r.calls.Load()
 	var round [longestRound]int // the lanes that waited in each of the last beats
@@ -27,9 +27,9 @@ func (r *Router) keepTime() {
 		made := r.calls.Load() - calls
 		calls += made
 		even := beat.Number()%int64(longStep/rpc.BeatLength) == 0
-		next := r.rhythm.next(int(made), !even, r.behind.Load() > 0)
+		next := r.rhythm.next(int(made), !even, r.door.pressed())
 		for _, a := range next.answers {
-			a.done(a.result)
+			a.give(r.rt.Elapsed())
 		}
 		step := next.step
 		if !r.fewLanes() {
@@ -52,18 +52,20 @@ func (r *Router) keepTime() {
 
 // untilSending returns the time until the next step or the beat, whichever comes first.
 func (r *Router) untilSending() time.Duration {
-	beat := r.agent.Beat()
 	if until, step := r.NextSending(); step > 0 && step < rpc.BeatLength {
 		return until
 	}
-	return beat.Until(0)
+	return r.agent.Beat().Until(0)
 }
 
-// sendEarly lets lanes send in a step between two beats.
+// sendEarly lets the lanes send between two beats, in a step that is a part of one.
 func (r *Router) sendEarly() {
 	step, beat := time.Duration(r.step.Load()), r.agent.Beat().Number()
+	if step == 0 || step >= rpc.BeatLength {
+		return
+	}
 	for _, l := range *r.lanes.Load() {
-		if step > 0 && step < rpc.BeatLength && l.waiting(beat) && r.takeCall() {
+		if l.waiting(beat) && r.takeCall() {
 			l.release()
 		}
 	}
@@ -79,19 +81,19 @@ func (r *Router) takeCall() bool {
 
 func (r *Router) fewLanes() bool { return r.liveLanes.Load() <= callsPerBeat }
 
-// sweep has every lane refuse its overdue parcels, and returns how many lanes have parcels to send.
+// sweep ends the waits that have lasted for long enough, and returns how many lanes have parcels to send.
 func (r *Router) sweep() (waiting int) {
-	now, lanes, used := r.rt.Elapsed(), *r.lanes.Load(), 0
-	beat := r.agent.Beat().Number()
-	for _, l := range lanes {
-		if l.sweep(now) {
-			used++
-		}
-		if l.waiting(beat) {
+	now, beat := r.rt.Elapsed(), r.agent.Beat().Number()
+	for _, memory := range [...]*stock{&r.queue.usual.bodies, &r.queue.large.bodies, &r.points, &r.unsure} {
+		memory.settle()
+	}
+	silent := r.door.look(now)
+	r.queue.sweep(now, silent && r.door.mostFull(live))
+	for _, l := range *r.lanes.Load() {
+		if l.sweep(now); l.waiting(beat) {
 			waiting++
 		}
 	}
-	r.used.Store(int64(used))
 	return waiting
 }
 

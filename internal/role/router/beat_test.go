@@ -19,11 +19,9 @@ func (r *rig) answerIn(callTime time.Duration) {
 func (r *rig) waitingSenders(senders int, length time.Duration) (perSecond int, slowest time.Duration) {
 	answered, end := 0, r.Elapsed()+length
 	_ = sched.Parallel(r.World, senders, senders, func(i int) error {
-		for ; r.Elapsed() < end; answered++ {
+		for own := new(Sender); r.Elapsed() < end; answered++ {
 			start := r.Elapsed()
-			r.await(func(done func(Result)) {
-				r.Submit(Submission{[]byte(r.lines(1, "amx"[i%3:], 0)), time.Nanosecond, AnswerWithin, uint64(i), done})
-			})
+			r.WriteFrom(own, []byte(r.lines(1, "amx"[i%3:], 0)), time.Nanosecond)
 			slowest = max(slowest, r.Elapsed()-start)
 		}
 		return nil
@@ -94,7 +92,7 @@ func TestBurstsOfScheduledSendersKeepTheBeat(t *testing.T) {
 			if i == perSecond {
 				before = r.Stats().Calls
 			}
-			r.Submit(Submission{[]byte(r.lines(1, "a", 0)), time.Nanosecond, AnswerWithin, r.Rand(), func(Result) {}})
+			r.write(r.lines(1, "a", 0))
 			return nil
 		})
 		if calls := r.Stats().Calls - before; calls > (seconds-1)*17 {
@@ -140,12 +138,11 @@ func TestTooFewConnectionsForTheBeatGetAPartOfIt(t *testing.T) {
 				late, before = 0, r.Stats().Calls
 			})
 			_ = sched.Parallel(r.World, senders, senders, func(sender int) error {
+				own := new(Sender)
 				for i := sender; i < requests; i += senders {
 					due := begin + time.Second*time.Duration(i)/time.Duration(perSecond)
 					r.Sleep(due - r.Elapsed())
-					r.await(func(done func(Result)) {
-						r.Submit(Submission{[]byte(r.lines(1, "a", 0)), time.Nanosecond, AnswerWithin, uint64(sender), done})
-					})
+					r.WriteFrom(own, []byte(r.lines(1, "a", 0)), time.Nanosecond)
 					if r.Elapsed()-due > 30*time.Millisecond {
 						late++
 					}
@@ -168,12 +165,11 @@ func (r *rig) flush(senders, seconds int, beside func()) (calls int64, slowest t
 		before, slowest = r.Stats().Calls, 0
 	})
 	_ = sched.Parallel(r.World, senders, senders, func(i int) error {
+		own := new(Sender)
 		for second := range 3 + seconds {
 			due := begin + time.Duration(second*senders+i)*time.Second/time.Duration(senders)
 			r.Sleep(due - r.Elapsed())
-			r.await(func(done func(Result)) {
-				r.Submit(Submission{[]byte(r.lines(1, "a", 0)), time.Nanosecond, AnswerWithin, uint64(100 + i), done})
-			})
+			r.WriteFrom(own, []byte(r.lines(1, "a", 0)), time.Nanosecond)
 			slowest = max(slowest, r.Elapsed()-due)
 		}
 		return nil
@@ -203,7 +199,7 @@ func TestOneSenderThatWaitsForEachAnswerKeepsEveryBeat(t *testing.T) {
 
 // A pool lends the connection that was answered last, and opens another if none is idle and it has fewer than its limit.
 type pool struct {
-	idle          []uint64
+	idle          []*Sender
 	opened, limit int
 	freed         sched.Watch
 }
@@ -212,13 +208,11 @@ func (p *pool) write(r *rig, body string) {
 	p.freed.Await(r.World, sched.Forever, func() bool { return len(p.idle) > 0 || p.opened < p.limit })
 	if len(p.idle) == 0 {
 		p.opened++
-		p.idle = append(p.idle, uint64(p.opened))
+		p.idle = append(p.idle, new(Sender))
 	}
 	connection := p.idle[len(p.idle)-1]
 	p.idle = p.idle[:len(p.idle)-1]
-	r.await(func(done func(Result)) {
-		r.Submit(Submission{[]byte(body), time.Nanosecond, AnswerWithin, connection, done})
-	})
+	r.WriteFrom(connection, []byte(body), time.Nanosecond)
 	p.idle = append(p.idle, connection)
 	p.freed.Changed()
 }

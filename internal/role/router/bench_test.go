@@ -90,7 +90,7 @@ func benchmarkWrite(b *testing.B, id, values spelling, fields int, nanos int64) 
 	for i := range fields {
 		c.Settings().Fields = append(c.Settings().Fields, fmt.Sprint("reading_", i))
 	}
-	r := New(sched.Real{}, sink{c}, runtime.GOMAXPROCS(0))
+	r := New(sched.Real{}, sink{c}, runtime.GOMAXPROCS(0), testMemory(sched.Real{}))
 	var texts [bodies][]byte
 	for i := range points * bodies {
 		texts[i%bodies] = fmt.Appendf(texts[i%bodies], "reading,meter=%s %s %d\n", id(rng, i%bodies*97), values(rng, 0), (time.Now().UnixNano()-rng.Int64N(1e9))/nanos*nanos)

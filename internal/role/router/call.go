@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,7 +32,7 @@ var badReply = &failure{point.Unavailable, "the replicas' answer does not count 
 // A call is the parcels that go to a group in one message.
 type call struct {
 	parcels         []*parcel
-	live, backfill  int // points
+	points          [classes]int
 	start, deadline time.Duration
 
 	pieces   [][]byte
@@ -50,65 +51,53 @@ var calls = sync.Pool{New: func() any { return new(call) }}
 // dispatch is the task that makes one call.
 func (l *lane) dispatch() {
 	c := calls.Get().(*call)
-	if !l.take(c) {
+	if !l.fill(c) {
 		c.recycle()
 		return
 	}
 	l.router.calls.Add(1)
 	reply, err := l.send(c.deadline-c.start, c.body())
-	l.conclude(c, reply, err)
-}
-
-// conclude passes the outcome of a call on to its requests.
-func (l *lane) conclude(c *call, reply []byte, err error) {
-	answer, failed := explain(reply, c.live+c.backfill, err)
+	answer, failed := explain(reply, c.points[live]+c.points[backfill]+c.points[late], err)
 	dead := l.end(c, answer, failed, rpc.CodeOf(err))
-	now := l.router.rt.Elapsed()
 	for _, a := range c.answered {
 		if a.next != nil {
-			l.offer(a.next, now)
+			l.take(a.next)
+			l.offer(a.next)
 		} else {
 			a.request.release()
 		}
 	}
 	c.recycle()
+	l.router.door.noteAnswer(l)
 	if dead {
 		l.probe()
 	}
 }
 
-// take fills a call from the queues, and reports whether it has any parcel.
-func (l *lane) take(c *call) bool {
+// fill moves waiting parcels to a call, and reports whether there were any.
+func (l *lane) fill(c *call) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.starting, c.start = false, l.router.rt.Elapsed()
 	c.deadline = c.start + lastChance
-	for q, bytes := l.next(), 0; q != nil && bytes < callBytes; q = l.next() {
-		p := q.parcels[0]
-		q.parcels[0], q.parcels = nil, q.parcels[1:]
-		q.points, q.flight = q.points-len(p.lines), q.flight+len(p.lines)
-		if p.backfill {
-			l.outflow.add(len(p.lines), c.start)
-		}
-		c.add(p)
-		c.deadline, bytes = max(c.deadline, p.request.deadline-callMargin), bytes+p.weight
+	for bytes := 0; len(c.parcels) < len(l.parcels) && bytes < callBytes; {
+		p := l.parcels[len(c.parcels)]
+		c.parcels = append(c.parcels, p)
+		c.points[p.class] += len(p.lines)
+		c.deadline = max(c.deadline, p.request.deadline-callMargin)
+		l.points -= len(p.lines)
+		bytes += p.weight
 	}
-	if len(c.parcels) > 0 {
-		slices.SortStableFunc(c.parcels, func(a, b *parcel) int { return min(len(a.records), 1) - min(len(b.records), 1) })
-		l.calls = append(l.calls, c)
+	if len(c.parcels) == 0 {
+		return false
+	}
+	l.parcels = slices.Delete(l.parcels, 0, len(c.parcels))
+	slices.SortStableFunc(c.parcels, func(a, b *parcel) int { return min(len(a.records), 1) - min(len(b.records), 1) })
+	if l.calls = append(l.calls, c); len(l.calls) == 1 {
+		l.awaitedFrom.Store(int64(c.start))
 	}
 	l.start()
-	l.countBehind()
-	return len(c.parcels) > 0
-}
-
-func (c *call) add(p *parcel) {
-	c.parcels = append(c.parcels, p)
-	if p.backfill {
-		c.backfill += len(p.lines)
-	} else {
-		c.live += len(p.lines)
-	}
+	return true
 }
 
 // body returns the call's points. Its small parcels must come last.
@@ -136,7 +125,8 @@ func (c *call) recycle() {
 	clear(c.parcels)
 	clear(c.pieces)
 	clear(c.answered)
-	c.parcels, c.pieces, c.answered, c.live, c.backfill = c.parcels[:0], c.pieces[:0], c.answered[:0], 0, 0
+	c.parcels, c.pieces, c.answered = c.parcels[:0], c.pieces[:0], c.answered[:0]
+	c.points = [classes]int{}
 	calls.Put(c)
 }
 
@@ -162,28 +152,29 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	defer l.mu.Unlock()
 	c.settle(answer.Outcomes, failed)
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
-	l.live.flight, l.backfill.flight = l.live.flight-c.live, l.backfill.flight-c.backfill
-	if failed == nil {
-		l.credit, l.pace = answer.Credit, max(answer.Pace, 1)
+	for class, points := range c.points {
+		l.admitted[class].Add(-int64(points))
 	}
 	now := l.router.rt.Elapsed()
 	if failed == nil {
-		l.allowance.observe(c, l.backfill.flight+c.backfill, widen(l.arrears, backfillWait, widestWait), now)
+		l.credit.Store(int64(answer.Credit))
+		l.pace = max(answer.Pace, 1)
+		l.ramp.climb(c.points[backfill]+c.points[late], answer.Credit, now-c.start, now)
 	}
 	if code != rpc.Unavailable {
-		if now-l.answeredAt >= silence {
-			l.resumedAt = now
-		}
 		l.answeredAt = now
+		l.awaitedFrom.Store(int64(now))
 		l.down.Store(nil)
 	} else if paused := now > c.deadline+time.Second; !paused && l.answeredAt <= c.start && now-c.start >= deadAfter {
 		// A call that returns long after its deadline shows that this process was paused, and nothing about the group.
 		dead = l.down.Swap(&failure{point.Unavailable, "the replicas have stopped answering; " + failed.text}) == nil
 	}
-	if l.overdue || l.router.atOnce() && len(l.calls) == eagerCalls-1 {
+	if len(l.calls) == 0 {
+		l.awaitedFrom.Store(math.MaxInt64)
+	}
+	if l.router.atOnce() && len(l.calls) == eagerCalls-1 {
 		l.start()
 	}
-	l.countBehind()
 	return dead
 }
 

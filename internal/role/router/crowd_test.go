@@ -28,7 +28,7 @@ func (r *rig) newCrowd(routers, groups int) *crowd {
 		cuts = append(cuts, fmt.Sprintf("%03d", i))
 	}
 	for i := range routers {
-		c.routers = append(c.routers, New(r.NewMachine(fmt.Sprint("r", i)).Boot(), r.cluster, 8))
+		c.routers = append(c.routers, New(r.NewMachine(fmt.Sprint("r", i)).Boot(), r.cluster, 8, testMemory(r.World)))
 	}
 	r.cluster.Recut(groups, cuts...)
 	r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {

@@ -26,12 +26,6 @@ const (
 	unclear            // they ran out, but so they do by chance, and at the end of a burst
 )
 
-// An answer is the Result of a request, and where it goes.
-type answer struct {
-	done   func(Result)
-	result Result
-}
-
 // headcount finds out whether the senders wait for their answers. The zero headcount knows nothing.
 type headcount struct {
 	found finding // scheduled or waiting, once it is known

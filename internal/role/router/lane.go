@@ -2,125 +2,125 @@ package router
 
 import (
 	"cmp"
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // eagerCalls may be in flight before a router that sends at once lets parcels wait for an answer.
 const eagerCalls = 8
 
-// A lane with fullLane points waits for no beat. Calls off the beat cost all the group's stores further messages and syncs.
-const fullLane = 96 << 10
+// Calls off the beat cost all the group's stores further messages and syncs. So only a lane with fullLane points waits for no beat,
+// or one with leastPressing that is short of credit.
+const fullLane, leastPressing = 96 << 10, 4 << 10
 
-// When a lane refuses.
-const (
-	// refuseAfter is how long live points wait for credit from a group that answers.
-	refuseAfter = 900 * time.Millisecond
-	// A group that has not answered for this long is silent. It is probably choosing a leader, and its points wait for that.
-	silence = 500 * time.Millisecond
-	// lastChance is the least time before a request's deadline at which its points are still sent.
-	lastChance   = 200 * time.Millisecond
-	maxLaneBytes = 80 << 20
-	// usedFor is how long after its last live point a lane counts towards the router's room.
-	usedFor = time.Second
-)
-
-var (
-	laneFull = &failure{point.Overloaded, "points for these replicas arrive faster than they are stored"}
-	stalled  = &failure{point.Unavailable, "the replicas were too slow with earlier points for this one to be sent"}
-)
-
-// A lane holds the parcels for a replica group, and sends them as its
-// credit allows. Only the router's task makes it refuse, once in each beat.
+// A lane gathers the parcels for a replica group that have passed the door, and sends them in each step.
 type lane struct {
 	router *Router
 	// send makes one call, and returns an encoded batch.Answer.
 	send func(timeout time.Duration, bundles [][]byte) ([]byte, error)
-	kind laneKind
 	// down is why the group is taken for dead, or nil. Parcels are then refused at once.
 	down atomic.Pointer[failure]
-	// freshUntil is usedFor after the lane last got points that were no older than lateAge.
-	freshUntil atomic.Int64
 
-	mu             sync.Mutex // taken before a request's
-	live, backfill queue
-	credit         int // the points that may be in flight
-	pace           int // the beats from one call to the next, as the leader asks
-	allowance      allowance
-	arrears        arrears
-	outflow        outflow
-	calls          []*call
-	starting       bool // a task is about to make a call
-	overdue        bool // parcels have been left for lack of credit, and go as soon as there is some
-	behind         bool // the lane is counted in Router.behind
-	usedAt         time.Duration
-	answeredAt     time.Duration
-	resumedAt      time.Duration // the first answer after the last silence
+	// credit is how many points may have passed the door and have no answer. admitted counts those, by class.
+	credit   atomic.Int64
+	admitted [classes]atomic.Int64
+	// ramp bounds those that are not live.
+	ramp ramp
+	// awaitedFrom is since when the lane has had calls and no answer. It is the highest time while it has no calls.
+	awaitedFrom atomic.Int64
+	// wanted says that requests wait at the door for the lane's credit. The door's lock guards it.
+	wanted [classes]bool
+
+	mu         sync.Mutex // taken before a request's
+	parcels    []*parcel  // that wait to be sent
+	points     int        // in those
+	pace       int        // the beats from one call to the next, as the leader asks
+	calls      []*call
+	starting   bool // a task is about to make a call
+	answeredAt time.Duration
 }
 
-// A laneKind says what a lane carries: a group's live points, or its late ones.
-type laneKind uint8
-
-const (
-	liveLane laneKind = iota
-	lateLane
-)
-
-// A queue is the parcels of one priority that wait to be sent.
-type queue struct {
-	parcels []*parcel
-	points  int // in the parcels
-	flight  int // points that have left it, and have no answer
-}
-
-func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), kind laneKind) *lane {
-	l := &lane{router: r, send: send, kind: kind, credit: batch.LeastCredit, pace: 1, usedAt: r.rt.Elapsed() - usedFor}
-	l.arrears.notedAt = r.rt.Elapsed()
+func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), forLate bool) *lane {
+	l := &lane{router: r, send: send, pace: 1}
+	l.credit.Store(batch.LeastCredit)
+	l.ramp.points.Store(rampFoot)
+	l.awaitedFrom.Store(math.MaxInt64)
 	r.adding.Lock()
 	defer r.adding.Unlock()
 	r.lanes.Store(new(append(*r.lanes.Load(), l)))
-	if kind != lateLane {
+	if !forLate {
 		r.liveLanes.Add(1)
 	}
 	return l
 }
 
-// offer queues a parcel, or refuses its chain.
-func (l *lane) offer(p *parcel, now time.Duration) {
-	p.request.classify(p)
-	failed := l.down.Load()
-	if failed == nil && p.backfill && l.router.parcelBytes.Load() > maxParcelBytes/2 {
-		failed = laneFull
+// An extent is how much of a lane's credit some points may use, in halves of it.
+type extent int64
+
+const (
+	atEase    extent = 1
+	whole     extent = 2
+	overdrawn extent = 4
+)
+
+// bears reports whether the lane can take points of a class. They may overdraw the credit, so any size gets through.
+// Live points never wait for backfill at the door. They do in the group, so backfill fills only two thirds of the credit.
+func (l *lane) bears(c class, to extent) bool {
+	limit, own := max(1, l.credit.Load()*int64(to)/int64(whole)), l.admitted[c].Load()
+	switch {
+	case l.down.Load() != nil:
+		return true // and refuses them at once
+	case c == live:
+		return own < limit
+	case own >= l.ramp.points.Load()*int64(to)/int64(whole):
+		return false
+	case c == backfill:
+		return own <= limit/floorShare || own+l.admitted[live].Load() < limit*2/3
 	}
-	if failed != nil {
-		p.fail(failed).release()
+	return own < limit
+}
+
+// take charges a parcel to the credit.
+func (l *lane) take(p *parcel) { l.admitted[p.class].Add(int64(len(p.lines))) }
+
+func (l *lane) isSilent(now time.Duration) bool {
+	return time.Duration(l.awaitedFrom.Load()) <= now-silence
+}
+
+// offer queues a parcel that has taken its credit, or refuses its chain.
+func (l *lane) offer(p *parcel) {
+	if failed := l.down.Load(); failed != nil {
+		l.drop(p, failed).release()
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	q := &l.backfill
-	if !p.backfill {
-		q, l.usedAt = &l.live, now
-	}
-	p.queued, q.parcels, q.points = now, append(q.parcels, p), q.points+len(p.lines)
+	l.parcels = append(l.parcels, p)
+	l.points += len(p.lines)
+	// Points that wait for the step would leave the group idle, if they hold much of a credit that is short.
+	pressing := int64(l.points) >= max(leastPressing, l.credit.Load()/4) && !l.bears(p.class, atEase)
 	eager := l.router.atOnce() && !l.starting && len(l.calls) < eagerCalls
-	if q.points >= fullLane || eager && l.router.takeCall() {
+	if l.points >= fullLane || pressing || eager && l.router.takeCall() {
 		l.start()
 	}
-	l.countBehind()
+}
+
+// drop refuses a parcel that has taken its credit, and returns the request, which the caller must release.
+func (l *lane) drop(p *parcel, failed *failure) *request {
+	l.admitted[p.class].Add(-int64(len(p.lines)))
+	return p.fail(failed)
 }
 
 // waiting reports whether the lane has parcels to send in the beat with a number.
 func (l *lane) waiting(beat int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.live.points+l.backfill.points > 0 && beat%int64(l.pace) == 0
+	return len(l.parcels) > 0 && beat%int64(l.pace) == 0
 }
 
 // release lets the lane send what it holds.
@@ -128,120 +128,40 @@ func (l *lane) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.start()
-	l.countBehind()
 }
 
-// start begins a call, if there is credit for one. Like next, countBehind and judge, it needs the lock.
+// start begins a call, if there are parcels for one. It needs the lock.
 func (l *lane) start() {
-	switch {
-	case l.starting:
-	case l.next() != nil:
+	if !l.starting && len(l.parcels) > 0 {
 		l.starting = true
 		l.router.rt.Go(l.dispatch)
-	default:
-		l.overdue = l.live.points+l.backfill.points > 0
 	}
 }
 
-// next returns the queue whose first parcel may be sent, or nil. A parcel may overdraw the credit, so any size gets through.
-func (l *lane) next() *queue {
-	switch {
-	case l.live.flight+l.backfill.flight >= l.credit:
-		return nil
-	case len(l.live.parcels) > 0:
-		return &l.live
-	case len(l.backfill.parcels) > 0 && l.backfill.flight <= l.backfillLimit():
-		return &l.backfill
-	}
-	return nil
-}
-
-// countBehind updates Router.behind. A lane is behind if it lacks credit, and its waiting live points exceed half of
-// its credit.
-func (l *lane) countBehind() {
-	switch behind := l.overdue && 2*l.live.points > l.credit; {
-	case behind && !l.behind:
-		l.behind = true
-		l.router.behind.Add(1)
-	case !behind && l.behind:
-		l.behind = false
-		l.router.behind.Add(-1)
-	}
-}
-
-// sweep refuses the parcels that have waited too long or do not fit, and reports whether the
-// lane is in use.
-func (l *lane) sweep(now time.Duration) (used bool) {
+// sweep gives up on the parcels whose requests must be answered now, and on all if the group is taken for dead.
+func (l *lane) sweep(now time.Duration) {
 	var ended []*request
+	var unsent []*parcel
 	l.mu.Lock()
+	l.ramp.age(now)
+	down := l.down.Load()
+	isOver := func(p *parcel) bool {
+		return p.request != nil && (down != nil || p.request.deadline-now <= rpc.BeatLength)
+	}
 	for _, c := range l.calls {
 		for _, p := range c.parcels {
-			if p.request != nil && (p.request.deadline-now <= rpc.BeatLength || l.down.Load() != nil) {
+			if isOver(p) {
 				ended = append(ended, p.disown(noAnswer))
 			}
 		}
 	}
-	l.arrears.note(l.overdue && l.backfill.points > 0, now)
-	room := maxLaneBytes
-	for _, q := range []*queue{&l.live, &l.backfill} {
-		if l.overdue || q.points > l.credit {
-			q.share()
-		}
-		q.parcels = slices.DeleteFunc(q.parcels, func(p *parcel) bool {
-			failed := l.judge(p, now, room)
-			if failed == nil {
-				room -= p.size
-				return false
-			}
-			q.points -= len(p.lines)
-			ended = append(ended, p.fail(failed))
-			return true
-		})
+	l.parcels, unsent = takeOut(l.parcels, unsent, isOver)
+	for _, p := range unsent {
+		l.points -= len(p.lines)
+		ended = append(ended, l.drop(p, cmp.Or(down, stalled)))
 	}
-	l.countBehind()
-	used = now-l.usedAt < usedFor || l.behind
 	l.mu.Unlock()
 	for _, q := range ended {
 		q.release()
 	}
-	return used
-}
-
-// judge returns why a queued parcel is refused, or nil if it may wait on.
-func (l *lane) judge(p *parcel, now time.Duration, room int) *failure {
-	switch down := l.down.Load(); {
-	case down != nil:
-		return down
-	case room < 0 || l.overdue && now-l.answeredAt < silence && l.tooLong(p, now):
-		return laneFull
-	case l.overdue && p.request.deadline-now < lastChance || p.request.deadline-now <= rpc.BeatLength:
-		return stalled
-	}
-	return nil
-}
-
-// tooLong reports whether a parcel should wait no longer for credit. Backfill waits for as long as its request may, since
-// it comes again when it is refused, and has then to be received and parsed again.
-func (l *lane) tooLong(p *parcel, now time.Duration) bool {
-	if p.backfill {
-		return p.request.deadline-now < refuseAfter
-	}
-	return now-max(p.queued, l.resumedAt) > refuseAfter
-}
-
-// share sorts the queue so that senders share the credit fairly. A parcel's rank is the number of points that its
-// sender has queued up to and including it, so the sender with the most is refused first. Backfill keeps its order of
-// arrival unless it is small or modest, so that all lanes serve the same requests.
-func (q *queue) share() {
-	asked := map[uint64]int{}
-	for _, p := range q.parcels {
-		asked[p.request.sender] += len(p.lines)
-		p.rank = asked[p.request.sender]
-		if p.backfill && p.modest {
-			p.rank -= len(p.lines)
-		} else if p.backfill {
-			p.rank -= max(0, len(p.lines)-smallParcel)
-		}
-	}
-	slices.SortStableFunc(q.parcels, func(a, b *parcel) int { return cmp.Compare(a.rank, b.rank) })
 }

@@ -32,7 +32,7 @@ func lateRoute(group timeline.GroupID) route { return 2*route(group) + 1 }
 
 func (r route) group() timeline.GroupID { return timeline.GroupID(r / 2) }
 
-func (r route) kind() laneKind { return [...]laneKind{liveLane, lateLane}[r%2] }
+func (r route) isLate() bool { return r%2 == 1 }
 
 // A target holds the few facts about a partition that are needed to place almost every point.
 type target struct {
@@ -82,7 +82,7 @@ func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 func (r *Router) newRoute(to route) *lane {
 	return r.newLane(func(timeout time.Duration, bundles [][]byte) ([]byte, error) {
 		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, bundles...)
-	}, to.kind())
+	}, to.isLate())
 }
 
 // answers reports whether any group that has a current partition is not taken for dead.

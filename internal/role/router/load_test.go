@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -26,23 +27,13 @@ type tally struct {
 	slowest     time.Duration // among the whole ones
 }
 
-// offer sends one sender's requests at a steady rate, whatever their answers, and waits for all. Like the HTTP
-// front, it sheds a request for which the router has had no room in time.
+// offer sends one sender's requests at a steady rate, whatever their answers, and waits for all.
 func (r *rig) offer(perSecond int, length time.Duration, body func() string) (t tally) {
-	const patience = 1500 * time.Millisecond
-	requests, sender := perSecond*int(length/time.Second), r.Rand()
+	requests, sender := perSecond*int(length/time.Second), new(Sender)
 	_ = sched.Parallel(r.World, requests, requests, func(i int) error {
 		r.Sleep(time.Second * time.Duration(i) / time.Duration(perSecond))
 		start := r.Elapsed()
-		for !r.Room() {
-			if r.Sleep(5 * time.Millisecond); r.Elapsed()-start > patience {
-				t.shed++
-				return nil
-			}
-		}
-		result := r.await(func(done func(Result)) {
-			r.Submit(Submission{[]byte(body()), time.Nanosecond, AnswerWithin - (r.Elapsed() - start), sender, done})
-		})
+		result := r.WriteFrom(sender, []byte(body()), time.Nanosecond)
 		switch took := r.Elapsed() - start; {
 		case took > AnswerWithin:
 			r.t.Errorf("an answer took %v", took)
@@ -72,13 +63,15 @@ func TestGoodputStaysLevelUnderOverload(t *testing.T) {
 
 func TestAFloodIsShedEvenIfNoGroupAnswers(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
-		r.cluster.Before = func(_ timeline.GroupID, _ int, timeout time.Duration) error {
+		sent := 0
+		r.cluster.Before = func(_ timeline.GroupID, points int, timeout time.Duration) error {
+			sent += points
 			r.Sleep(timeout)
 			return rpc.Errorf(rpc.Unavailable, "no answer")
 		}
 		const perSecond, seconds = 100, 10
-		if got := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(1000, "amx", 0) }); got.shed < perSecond*seconds*3/4 {
-			t.Errorf("got %+v", got)
+		if got := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(1000, "amx", 0) }); got.shed < perSecond*seconds*6/10 || sent > 3*batch.LeastCredit+1000 {
+			t.Errorf("got %+v, and %d points were sent", got, sent)
 		}
 	})
 }

@@ -3,7 +3,6 @@ package router
 import (
 	"math"
 	"sync"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
@@ -32,14 +31,11 @@ type parcel struct {
 	lines            []uint32
 	next             *parcel
 
-	router   *Router
-	request  *request // nil once the request has given up on it
-	backfill bool
-	modest   bool          // its request's backfill is much smaller than that which waited when it came
-	size     int           // its bytes in memory
-	weight   int           // the bytes of its records
-	queued   time.Duration // when it entered its lane
-	rank     int           // its place in a lane that is short of credit
+	router  *Router
+	request *request // nil once the request has given up on it
+	class   class
+	size    int // its bytes in memory
+	weight  int // the bytes of its records
 }
 
 var (
@@ -70,14 +66,14 @@ func (p *parcel) reserve(bytes int, progress float64) {
 }
 
 // seal ends the adding of points.
-func (p *parcel) seal(q *request, backfill bool) {
+func (p *parcel) seal(q *request, c class) {
 	batch.Record(p.records).OpenParcel()
-	p.router, p.request, p.backfill, p.modest = q.router, q, backfill, false
+	p.router, p.request, p.class = q.router, q, c
 	if p.weight = len(p.records); len(p.lines) >= sheet.LargeParcel {
 		p.pack()
 	}
 	p.size = len(*p.buffer) + lineBytes*len(p.lines) + parcelOverhead
-	p.router.parcelBytes.Add(int64(p.size))
+	p.router.points.used.Add(int64(p.size))
 }
 
 // pack replaces the records by bundles, while they are still in the processor's cache.
@@ -113,7 +109,7 @@ func (p *parcel) fail(failed *failure) *request {
 func (p *parcel) recycle() *parcel {
 	next := p.next
 	if p.router != nil {
-		p.router.parcelBytes.Add(-int64(p.size))
+		p.router.points.used.Add(-int64(p.size))
 	}
 	buffers.Put(p.buffer)
 	// Without this test, every parcel in the pool would in time keep the memory of the largest request.

@@ -17,6 +17,7 @@ type Result struct {
 	Refused  []Refusal // one for each reason
 	// Unconfirmed is set if lines are invalid or too old by settings that may be outdated. The Result must then go through Confirm.
 	Unconfirmed *cluster.Settings
+	confirmBy   time.Duration // until when Confirm may wait for control
 }
 
 // Refusal is the lines that were refused for one reason.

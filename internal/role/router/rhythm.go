@@ -45,7 +45,7 @@ type rhythm struct {
 	idle    int  // beats since a request was open
 	step    time.Duration
 
-	lastSender uint64 // of the last request whose connection had not rested
+	lastSender *Sender // of the last request whose connection had not rested
 
 	beat, recent traffic // of the present beat, and a fading sum of the earlier ones
 	count        headcount
@@ -86,13 +86,13 @@ func (t traffic) longestStep() time.Duration {
 	return longStep
 }
 
-// arrive counts a request as open. It reports whether the router's task has to be started.
-func (h *rhythm) arrive() (start bool) {
+// arrive counts a request of some size as open. It reports whether the router's task has to be started.
+func (h *rhythm) arrive(from *Sender, bytes int64, now time.Duration) (start bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	start = !h.running
 	if start {
-		h.running, h.calm = true, calmBeats
+		h.running, h.calm, h.lastSender = true, calmBeats, nil
 		h.beat, h.recent = traffic{}, traffic{}
 	}
 	if h.open > 0 {
@@ -100,26 +100,19 @@ func (h *rhythm) arrive() (start bool) {
 	}
 	h.open++
 	h.idle = 0
-	return start
-}
-
-// meet counts a request of some size, and how long its connection has been idle, which is negative if it is new.
-func (h *rhythm) meet(sender uint64, bytes int, idle time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	h.beat.arrivals++
-	if idle < 0 {
-		return
-	}
-	if bytes <= smallBytes {
+	idle := from.idleFor(now)
+	if idle >= 0 && bytes <= smallBytes {
 		h.beat.small++
 	}
-	if idle < restedAfter {
+	if idle >= 0 && idle < restedAfter {
 		h.beat.returned++
-		if sender != h.lastSender {
-			h.calm, h.lastSender = 0, sender
+		if from != h.lastSender && h.lastSender != nil {
+			h.calm = 0
 		}
+		h.lastSender = from
 	}
+	return start
 }
 
 // leave counts a request as answered. If its answer may wait and a headcount is under way, it keeps the answer and returns false.

@@ -2,8 +2,8 @@
 // each point by its own timestamp, joins the points that concurrent requests have for one group into few
 // calls, and gives every line an outcome in time.
 //
-// A request's points for one group make a parcel. Parcels wait in that group's lane for the beat and for the
-// leader's credit. The lane alone decides when to refuse, so that one group's trouble stays its own.
+// A write waits unparsed in the queue. Then its points for each group make a parcel, and its parcels wait at the door for
+// their leaders' credit. Only those two waits end in a refusal for overload. A group's lane gathers the parcels that have passed.
 package router
 
 import (
@@ -15,16 +15,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/lineproto"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-const (
-	// AnswerWithin bounds the time from Submit to a Result. It leaves a margin to the 4 s that clients are promised.
-	AnswerWithin = 3500 * time.Millisecond
-	// maxParcelBytes bounds the encoded points that all requests together have on their way to the groups.
-	maxParcelBytes = 256 << 20
-)
+// AnswerWithin bounds the time from Offer to a Result. It leaves a margin to the 4 s that clients are promised.
+const AnswerWithin = 3500 * time.Millisecond
 
 // Agent is a node's link to the cluster.
 type Agent interface {
@@ -58,12 +55,13 @@ type Router struct {
 	// CutOffFor may be set before the first write. It returns how long the node has reached no group.
 	CutOffFor func() time.Duration
 
-	rt      sched.Runtime
-	agent   Agent
-	cores   int
-	rhythm  rhythm
-	senders senders
-	series  seriesState
+	rt     sched.Runtime
+	agent  Agent
+	cores  int
+	rhythm rhythm
+	queue  queue
+	door   door
+	series seriesState
 
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex
@@ -75,47 +73,35 @@ type Router struct {
 	step atomic.Int64
 	// spareCalls is how many more calls may start before the next beat, unless they are full or overdue.
 	spareCalls atomic.Int64
-	// used counts the lanes that have had live points of late, and behind those that lack credit for them.
-	used, behind atomic.Int64
 
-	strangers atomic.Uint64 // how many sender numbers Write has made up
-	askedAt   atomic.Int64  // when the last request came
-	silentAt  atomic.Int64  // the cluster time at which control last failed to confirm a view
+	freshUntil atomic.Int64 // until then, points have lately come that were no older than freshAge
+	askedAt    atomic.Int64 // when the last request came
+	silentAt   atomic.Int64 // the cluster time at which control last failed to confirm a view
 	// doubtedUntil is when status stops saying that points have been refused for a doubt of the clocks.
 	doubtedUntil atomic.Int64
 
-	parcelBytes, unsureBytes atomic.Int64
-	accepted, shed, calls    atomic.Int64
-	refused                  [point.Outcomes]atomic.Int64
+	// The memory of parcels, and of points that wait for a newer view.
+	points, unsure stock
+
+	accepted, shed, calls atomic.Int64
+	refused               [point.Outcomes]atomic.Int64
 }
 
-// New returns a Router that reaches the cluster through agent, and sends as many messages as suit its cores.
-func New(rt sched.Runtime, agent Agent, cores int) *Router {
+// New returns a Router that reaches the cluster through agent, and keeps to some cores and some memory.
+func New(rt sched.Runtime, agent Agent, cores int, memory *admit.Budget) *Router {
 	r := &Router{rt: rt, agent: agent, cores: cores}
+	r.queue.router, r.door.router = r, r
+	r.queue.usual.maxWorkers = cores
+	r.queue.large.maxWorkers = max(1, min(cores/2, int(memory.Ceiling()/largeWorkerMemory)))
+	r.queue.excusedAt = rt.Elapsed()
+	r.freshUntil.Store(int64(rt.Elapsed()))
+	r.queue.usual.bodies.start(memory.Part("bodies", bodiesFloor, bodiesCeiling))
+	r.queue.large.bodies.start(memory.Part("large bodies", 0, bodiesCeiling))
+	r.points.start(memory.Part("points", pointsFloor, pointsCeiling))
+	r.unsure.start(memory.Part("unsure", unsureFloor, unsureCeiling))
 	r.lanes.Store(new([]*lane))
 	r.layout.Store(&layout{})
 	return r
-}
-
-// Write stores a body of line protocol whose timestamps count the given unit. Each call counts as a new sender.
-func (r *Router) Write(body []byte, unit time.Duration) Result {
-	if refusal, claimed := r.Claim(body, unit); !claimed {
-		return refusal
-	}
-	return r.Confirm(r.await(func(done func(Result)) {
-		r.Submit(Submission{Body: body, Unit: unit, Timeout: AnswerWithin, Sender: -r.strangers.Add(1), Done: done})
-	}))
-}
-
-// await blocks until a request that start begins has its Result.
-func (r *Router) await(start func(done func(Result))) (result Result) {
-	answered := r.rt.NewSignal()
-	start(func(made Result) {
-		result = made
-		answered.Notify()
-	})
-	answered.Wait(sched.Forever)
-	return result
 }
 
 // Stats counts what a Router has done since it started, and what it holds now.
@@ -132,7 +118,7 @@ type Stats struct {
 func (r *Router) Stats() Stats {
 	s := Stats{
 		Accepted: r.accepted.Load(), ShedRequests: r.shed.Load(), Calls: r.calls.Load(),
-		HeldBytes: r.parcelBytes.Load() + r.unsureBytes.Load(),
+		HeldBytes: r.points.used.Load() + r.unsure.used.Load(),
 	}
 	for reason := range s.Refused {
 		s.Refused[reason] = r.refused[reason].Load()

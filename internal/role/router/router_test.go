@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/router/routertest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -24,6 +25,8 @@ type rig struct {
 	serial  int
 }
 
+func testMemory(rt sched.Runtime) *admit.Budget { return admit.NewBudget(rt, "writes", 1<<30) }
+
 func simulate(t testing.TB, seed uint64, script func(*rig)) {
 	t.Helper()
 	err := sim.Run(seed, func(w *sim.World) {
@@ -34,7 +37,7 @@ func simulate(t testing.TB, seed uint64, script func(*rig)) {
 				c.Pulse()
 			}
 		})
-		r := &rig{World: w, Router: New(w, c, 8), t: t, cluster: c}
+		r := &rig{World: w, Router: New(w, c, 8, testMemory(w)), t: t, cluster: c}
 		w.Sleep(time.Second)
 		script(r)
 		if w.Sleep(2 * AnswerWithin); r.Stats().HeldBytes != 0 {
@@ -290,7 +293,7 @@ func TestParallelWriters(t *testing.T) {
 	const writers, rounds = 16, 100
 	rt := sched.Real{}
 	c := routertest.New(rt, 3, "h", "p")
-	r, now := New(rt, c, 8), rt.Now()
+	r, now := New(rt, c, 8, testMemory(rt)), rt.Now()
 	err := sched.Parallel(rt, writers, writers, func(writer int) error {
 		for round := range rounds {
 			id := fmt.Sprint(writer, "/", round)

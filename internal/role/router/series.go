@@ -23,7 +23,7 @@ const (
 	claimPatience = 2 * time.Second
 	// After controlsTurn the stores are asked to name the first measurement, so that the write still has time to be stored.
 	controlsTurn = time.Second
-	// confirmPatience keeps an answer within the time that clients are promised.
+	// confirmPatience bounds the wait for control to confirm the settings.
 	confirmPatience = 400 * time.Millisecond
 	// confirmedFor is how long control's confirmation of the settings makes refusals final.
 	confirmedFor = 250 * time.Millisecond
@@ -111,6 +111,12 @@ func (r *Router) askUnlessAway(view *cluster.View) {
 	}
 }
 
+// isSureOfSettings reports whether Claim would have nothing to do.
+func (r *Router) isSureOfSettings() bool {
+	awakeFor := time.Duration(r.series.awakeUntil.Load()) - r.rt.Elapsed()
+	return awakeFor >= restBeforeAsking*9/10 && r.claimed()
+}
+
 // Claim makes sure of the settings by which a body will be read. It offers control, or else the stores, the measurement of
 // the body's first valid line, if the cluster has none. It may wait for control. If it returns false the body must not be
 // started, and the Result is its answer.
@@ -167,18 +173,16 @@ func (r *Router) claimAtControl(body []byte, unit time.Duration, deadline sched.
 
 // refuseUnclaimed answers each line, by settings that control has just confirmed. Only the stores are lacking.
 func (r *Router) refuseUnclaimed(body []byte, unit time.Duration, settings *cluster.Settings) Result {
-	result := r.await(func(done func(Result)) {
-		q, unavailable := r.newRequest(AnswerWithin, 0, done), &failure{point.Unavailable, unclaimed}
-		var line lineproto.Parser
-		for line.Reset(body, unit, settings); line.Next(); q.points++ {
-			if line.Fault != 0 {
-				q.refuseInvalid(&line, settings)
-			} else {
-				q.refuse(unavailable, []uint32{uint32(line.Line)})
-			}
+	q, unavailable := r.newRequest(&Write{Unit: unit}), &failure{point.Unavailable, unclaimed}
+	var line lineproto.Parser
+	for line.Reset(body, unit, settings); line.Next(); q.points++ {
+		if line.Fault != 0 {
+			q.refuseInvalid(&line, settings)
+		} else {
+			q.refuse(unavailable, []uint32{uint32(line.Line)})
 		}
-		q.release()
-	})
+	}
+	result := q.end()
 	result.Unconfirmed = nil
 	return result
 }
@@ -213,7 +217,7 @@ func (r *Router) Confirm(result Result) Result {
 	result.Unconfirmed = nil
 	now, view, err := r.rt.Elapsed(), r.agent.View(), error(nil)
 	if now >= time.Duration(r.series.confirmedUntil.Load()) {
-		view, err = r.agent.Fresh(confirmPatience)
+		view, err = r.agent.Fresh(min(confirmPatience, max(result.confirmBy-now, silentPatience)))
 		if err == nil {
 			r.series.confirmedUntil.Store(int64(now + confirmedFor))
 		}

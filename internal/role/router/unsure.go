@@ -17,9 +17,6 @@ const (
 	// A request waits freshPatience for control. Once one has waited in vain the others wait only silentPatience,
 	// until control is heard again.
 	freshPatience, silentPatience = time.Second, 10 * time.Millisecond
-	// maxUnsureBytes bounds the points that all requests together hold for a newer view. It has room for what
-	// piles up during a long pause, and is apart from maxParcelBytes so that fast clocks cannot crowd out other meters.
-	maxUnsureBytes = 128 << 20
 )
 
 var (
@@ -39,16 +36,17 @@ func (h *heldPoints) add(line uint32, record batch.Record) {
 	h.records, h.lines, h.times = append(h.records, record...), append(h.lines, line), append(h.times, record.Time())
 }
 
-// resolveUnsure sends or refuses the points that Submit could not place. It waits for newer views while they
+// resolveUnsure sends or refuses the points that parse could not place. It waits for newer views while they
 // can be expected to cover one of the points in time.
 func (q *request) resolveUnsure() {
 	r, held := q.router, &q.unsure
 	size := int64(len(held.records) + 4*len(held.lines) + 8*len(held.times))
-	defer r.unsureBytes.Add(-size)
-	if others := r.unsureBytes.Add(size) - size; others > maxUnsureBytes {
+	if !r.unsure.fits(live) {
 		q.refuse(tooUnsure, held.lines)
 		return
 	}
+	r.unsure.used.Add(size)
+	defer r.unsure.used.Add(-size)
 	q.askForHorizon()
 	fresh := q.renewView()
 	for view := q.retry(fresh); len(held.times) > 0 && slices.Min(held.times) < q.reach(view); view = q.retry(fresh) {
@@ -139,6 +137,6 @@ func (q *request) retry(fresh *cluster.View) *cluster.View {
 			p.addHeld(held.lines[i], record)
 		}
 	}
-	p.finish()
+	p.finish(q.router.rt.Elapsed())
 	return view
 }

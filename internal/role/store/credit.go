@@ -1,29 +1,32 @@
 package store
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 )
 
 const (
-	// The routers together may have as many points in flight as the group has stored in creditSpan of work.
-	creditSpan = 200 * time.Millisecond
-	// The best of the last creditSpans counts. So a stall does not cut the credit, which would leave the store
-	// to its background work just when it has a backlog.
-	creditSpans = 16
+	// The routers together may have as many points in flight as the group lately stores in a span. That is tightSpan while its store has
+	// no time to spare. One with ampleSpare waits for disks or links, and needs wideSpan to be kept busy.
+	tightSpan, wideSpan, ampleSpare = 150 * time.Millisecond, 300 * time.Millisecond, 0.3
+	// The least credit likewise goes from one part in tightLeast of batch.LeastCredit to all of it.
+	tightLeast = 16
+	// A stored point counts for less and less, and for a third after creditMemory.
+	creditMemory = 500 * time.Millisecond
 )
 
-// credit works out how many points each router may have in flight to a group. The rest wait in the routers, where
+// credit works out how many points each router may have in flight to a group. The rest wait at the routers' doors, where
 // they can be shared out fairly, and refused before they have cost the group anything.
+//
+// It counts by the clock, and not by the time that the group has worked, since a full store cannot see the calls that wait
+// to be read. So the credit grows while calls take less than the span, and shrinks while they take more, whatever holds them up.
 type credit struct {
-	stored  [creditSpans]int // points, in the present span and the earlier ones
-	span    int
-	worked  time.Duration // in the present span
-	since   time.Duration // the last answer, or the end of the last time with nothing to do
-	flight  map[string]int
-	flights int // their sum
+	stored   float64 // the fading sum of points, as of storedAt
+	storedAt time.Duration
+	flight   map[string]int
+	flights  int // their sum
 }
 
 // open adds to the points that a router has in flight.
@@ -38,23 +41,20 @@ func (c *credit) open(router string, points int) {
 	}
 }
 
-// resume says that the group has had nothing to do until now.
-func (c *credit) resume(now time.Duration) { c.since = now }
-
-// observe counts calls that have just been stored.
-func (c *credit) observe(calls []call, now time.Duration) {
-	c.worked, c.since = c.worked+now-c.since, now
-	if c.worked >= creditSpan {
-		c.span, c.worked = (c.span+1)%creditSpans, 0
-		c.stored[c.span] = 0
+// observe counts points that have just been stored.
+func (c *credit) observe(points int, now time.Duration) {
+	if c.stored > 0 {
+		c.stored *= math.Exp(float64(c.storedAt-now) / float64(creditMemory))
 	}
-	for _, call := range calls {
-		c.stored[c.span] += call.points
-	}
+	c.stored += float64(points)
+	c.storedAt = now
 }
 
-// grant returns a router's credit: what the others leave, and at least an equal share.
-func (c *credit) grant(router string) int {
-	all := max(slices.Max(c.stored[:]), batch.LeastCredit)
+// grant returns a router's credit, given the part of the store's cores that is spare: what the other routers leave, and at least an equal share.
+func (c *credit) grant(router string, spare float64) int {
+	ease := min(spare/ampleSpare, 1)
+	span := float64(tightSpan) + ease*float64(wideSpan-tightSpan)
+	least := max(ease*ease, 1.0/tightLeast) * batch.LeastCredit
+	all := int(max(c.stored*span/float64(creditMemory), least))
 	return max(all-(c.flights-c.flight[router]), all/max(len(c.flight), 1), 1)
 }

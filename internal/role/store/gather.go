@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -39,9 +40,10 @@ type call struct {
 
 // gatherer proposes a leader's calls, and answers them.
 type gatherer struct {
-	rt      sched.Runtime
-	propose func(entry []byte, done func(outcomes []byte, err error)) error
-	onPhase func() // is called first when calls have been held for long enough
+	rt        sched.Runtime
+	scheduler *admit.Scheduler
+	propose   func(entry []byte, done func(outcomes []byte, err error)) error
+	onPhase   func() // is called first when calls have been held for long enough
 	// record is called with the outcomes of an entry in which lines were refused. Their calls are answered once it has called then.
 	record func(entry, outcomes []byte, then func(recorded bool))
 
@@ -125,9 +127,6 @@ func (s *Store) passOn() {
 func (g *gatherer) take() (calls []call) {
 	calls, g.calls, g.bytes = g.calls, nil, 0
 	if len(calls) > 0 {
-		if g.entries == 0 {
-			g.credit.resume(g.rt.Elapsed())
-		}
 		g.entries++
 	}
 	return calls
@@ -147,13 +146,13 @@ func (g *gatherer) commit(calls []call) {
 
 // answer gives each call its part of an entry's outcomes, and its credit.
 func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
-	grants := make([]int, len(calls))
+	grants, spare := make([]int, len(calls)), g.scheduler.Spare()
 	g.mu.Lock()
-	if err == nil {
-		g.credit.observe(calls, g.rt.Elapsed())
+	for i, now := 0, g.rt.Elapsed(); err == nil && i < len(calls); i++ {
+		g.credit.observe(calls[i].points, now)
 	}
 	for i, c := range calls {
-		grants[i] = g.credit.grant(c.from)
+		grants[i] = g.credit.grant(c.from, spare)
 	}
 	for _, c := range calls {
 		g.credit.open(c.from, -c.points)

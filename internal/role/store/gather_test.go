@@ -138,24 +138,30 @@ func TestARefusedEntryAnswersAllItsCalls(t *testing.T) {
 	})
 }
 
-func TestCreditFollowsWhatTheGroupStoresAndOutlastsAStall(t *testing.T) {
+// A group that stores points at some rate answers all that is in flight at once, and its routers then use all their credit.
+func TestCreditKeepsAFullGroupsWaitShort(t *testing.T) {
 	var c credit
 	var now time.Duration
-	work := func(pointsPerSecond int, length time.Duration) int {
-		const step = 10 * time.Millisecond
-		for end := now + length; now < end; {
-			now += step
-			c.observe([]call{{points: pointsPerSecond / int(time.Second/step)}}, now)
+	flight := batch.LeastCredit
+	for _, pointsPerSecond := range []int{2e6, 1e5, 5e5} {
+		var wait time.Duration
+		for round := 0; round < 30; round++ {
+			wait = max(time.Second*time.Duration(flight)/time.Duration(pointsPerSecond), 30*time.Millisecond)
+			now += wait
+			c.observe(flight, now)
+			flight = c.grant("r1", 0)
 		}
-		return c.grant("r1")
+		if wait < tightSpan || wait > tightSpan*3/2 {
+			t.Errorf("at %d points a second, a call takes %v", pointsPerSecond, wait)
+		}
 	}
-	got := []int{work(1000, time.Second), work(2e6, time.Second), work(0, 2*time.Second), work(5e5, 4*time.Second)}
-	if want := []int{batch.LeastCredit, 400_000, 400_000, 100_000}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-	c.open("r1", 10_000)
-	c.open("r2", 90_000)
-	if got := []int{c.grant("r1"), c.grant("r2")}; !slices.Equal(got, []int{50_000, 90_000}) {
+}
+
+func TestRoutersGetWhatTheOthersLeaveOrAnEqualShare(t *testing.T) {
+	var c credit
+	c.open("r1", 4000)
+	c.open("r2", 40_000)
+	if got := []int{c.grant("r1", 1), c.grant("r2", 1)}; !slices.Equal(got, []int{batch.LeastCredit / 2, batch.LeastCredit - 4000}) {
 		t.Errorf("two routers got %v", got)
 	}
 }

@@ -104,6 +104,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	m := &machine{store: s, replica: r, dir: dir, unsaved: restoring, erasing: sched.NewSemaphore(s.rt, 1)}
 	m.borrower, m.downloading = s.newBorrower(saved.Borrowed), sched.NewSemaphore(s.rt, 1)
 	m.gatherer.rt, m.gatherer.onPhase, m.gatherer.record = s.rt, s.passOn, m.recordRefusals
+	m.gatherer.scheduler = s.host.Scheduler
 	m.gatherer.propose = func(data []byte, done func([]byte, error)) error { return r.Propose(data, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)

@@ -72,9 +72,7 @@ func (p *poster) admit(c *lateCall, rt sched.Runtime) bool {
 	if p.changed == nil {
 		p.changed = rt.NewSignal()
 	}
-	if c.queuedAt = rt.Elapsed(); p.credit.flights == 0 {
-		p.credit.resume(c.queuedAt)
-	}
+	c.queuedAt = rt.Elapsed()
 	p.credit.open(c.from, c.points)
 	p.bytes += c.size()
 	return p.bytes-c.size() < maxLateBytes
@@ -86,9 +84,10 @@ func (p *poster) end(calls []*lateCall, stored bool, now time.Duration) (grants 
 	defer p.mu.Unlock()
 	for _, c := range calls {
 		if stored {
-			p.credit.observe([]call{c.call}, now)
+			p.credit.observe(c.points, now)
 		}
-		grants = append(grants, cmp.Or(c.liveCredit, p.credit.grant(c.from)))
+		// Late points yield to live ones anyway, and are cheapest in large batches.
+		grants = append(grants, cmp.Or(c.liveCredit, p.credit.grant(c.from, ampleSpare)))
 	}
 	for _, c := range calls {
 		p.credit.open(c.from, -c.points)

@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
+
 	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -68,7 +70,7 @@ func newWriteRig(t testing.TB, kind portKind, adjust ...func(*front.Config)) *wr
 		}
 		return map[auth.Hash]auth.Grant{auth.HashToken("writer"): {Scope: auth.Write}, auth.HashToken("reader"): {Scope: auth.Read}}[hash], true
 	}}
-	queue := intake.NewQueue(router.New(sched.Real{}, r.cluster, 1), 2)
+	queue := intake.NewQueue(router.New(sched.Real{}, r.cluster, 2, admit.NewMemory(sched.Real{}, 0, false, true).Writes), 2)
 	handler := NewHandler(WriteRoutes(queue, func() error { return nil }), guard, r.registry)
 	config := front.Config{
 		HTTP:   &http.Server{Handler: handler, MaxHeaderBytes: 1 << 20, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelWarn)},

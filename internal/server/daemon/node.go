@@ -166,7 +166,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		routes = append(routes, p.queries.Track(api.ReplicaRoutes(n.Agent.Memory.Pages, n.Store.ReplicaScan, n.Agent.View))...)
 	}
 	if slices.Contains(roles, cluster.Router) {
-		writer := router.New(n.Agent.Runtime, n.Agent, cores)
+		writer := router.New(n.Agent.Runtime, n.Agent, cores, n.Agent.Memory.Writes)
 		n.ReportOn(writer)
 		writer.CutOffFor = n.Probe.CutOffFor
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })

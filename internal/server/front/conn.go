@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
@@ -31,7 +32,7 @@ type conn struct {
 	server *Server
 	socket socket
 	stream net.Conn // the socket, or TLS over it
-	sender intake.Sender
+	sender router.Sender
 	life   life
 	place
 	longHead longHead

@@ -262,7 +262,7 @@ func (a accepting) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	s := a.server
-	c := &conn{server: s, life: newLife(elapsed()), keepAfter: 1, sender: intake.Sender{ID: uint64(s.accepts)}}
+	c := &conn{server: s, life: newLife(elapsed()), keepAfter: 1}
 	c.socket = socket{polled: tcp.(*net.TCPConn), local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), owner: c}
 	c.stream, c.write.Sender, c.write.Done = &c.socket, &c.sender, c.finish
 	if s.TLS != nil {

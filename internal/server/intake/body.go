@@ -1,5 +1,5 @@
-// Package intake holds writes until a router can take them. It bounds the memory of the bodies that
-// are still arriving, and queues those that have arrived. It knows nothing of sockets.
+// Package intake brings writes to a router. It bounds the memory of the bodies that are still arriving, and unpacks
+// those whose turn has come. It knows nothing of sockets.
 package intake
 
 import (
@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/buffer"
 )
 
@@ -22,7 +23,7 @@ const (
 	MaxBody = 32 << 20
 	// usualBody bounds the bodies that collectors send. Larger ones wait in a separate line, and their
 	// buffers are not pooled, since a pool keeps an idle buffer of each size for every processor.
-	usualBody = 2 << 20
+	usualBody = router.LargeCost
 	// usualRatio is how much line protocol is expected to grow when it is decompressed.
 	usualRatio     = 6
 	smallestBuffer = 512

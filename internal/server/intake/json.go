@@ -16,7 +16,8 @@ import (
 var converters = sync.Pool{New: func() any { return new(jsonreading.Converter) }}
 
 // convert replaces a body of JSON by line protocol, with a line for each reading. So the numbers in an answer are those of the readings.
-func (w *Write) convert(meterTag string) *Fault {
+func (s *source) convert(meterTag string) *Fault {
+	w := s.write
 	c := converters.Get().(*jsonreading.Converter)
 	defer converters.Put(c)
 	c.MeterTag, c.Unit = meterTag, w.Unit
@@ -29,7 +30,7 @@ func (w *Write) convert(meterTag string) *Fault {
 		refused++
 		if !slices.Contains(causes, cause) {
 			causes = append(causes, cause)
-			w.unconverted.Detail = joinDetails(w.unconverted.Detail, fmt.Sprintf("line %d: %v", reading, cause))
+			s.unconverted.Detail = joinDetails(s.unconverted.Detail, fmt.Sprintf("line %d: %v", reading, cause))
 		}
 	})
 	w.Release()
@@ -37,7 +38,7 @@ func (w *Write) convert(meterTag string) *Fault {
 	if err != nil {
 		return &Fault{http.StatusBadRequest, fmt.Sprintf("the body is not JSON: %.200v", err)}
 	}
-	w.unconverted.Lines = emptyLines(w.Bytes, refused)
+	s.unconverted.Lines = emptyLines(w.Bytes, refused)
 	return nil
 }
 
@@ -64,11 +65,13 @@ func (w *Write) lineUnit() time.Duration {
 }
 
 // withUnconverted adds to a result the readings that could not be made lines, which the router has taken for blank ones.
-func withUnconverted(result router.Result, unconverted router.Refusal) router.Result {
+func (s *source) withUnconverted(result router.Result) router.Result {
+	unconverted := s.unconverted
 	isWhole := func(r router.Refusal) bool { return r.Lines == nil }
 	if len(unconverted.Lines) == 0 || slices.ContainsFunc(result.Refused, isWhole) {
 		return result
 	}
+	s.router.CountInvalid(len(unconverted.Lines))
 	unconverted.Reason = point.Invalid
 	i := slices.IndexFunc(result.Refused, func(r router.Refusal) bool { return r.Reason == point.Invalid })
 	if i < 0 {

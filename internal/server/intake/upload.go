@@ -29,6 +29,12 @@ const (
 	maxMemoryWait = 4 * time.Second
 )
 
+// The sizes of upload.
+const (
+	usual = iota
+	large
+)
+
 // Memory grants room to uploads. The zero Memory is ready for use.
 type Memory struct {
 	mu                    sync.Mutex

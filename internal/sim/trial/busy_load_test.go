@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 // busyMeters is how many meters report to each group, at least.
@@ -29,9 +30,27 @@ type sentRequest struct {
 
 // busySender is a client. It leaves a router as the Go client does.
 type busySender struct {
-	id     uint64
 	router int
+	// connection is how the process of that router knows the sender.
+	connection *router.Sender
+	process    *sim.Process
 }
+
+// busyWrite is the router.Source of an attempt. It charges the router's core for parsing.
+type busyWrite struct {
+	process *sim.Process
+	parsing time.Duration
+	done    func(router.Result)
+}
+
+func (w busyWrite) Unpack(bool) bool {
+	w.process.Charge(w.parsing)
+	return true
+}
+
+func (busyWrite) Release() {}
+
+func (w busyWrite) Done(result router.Result) { w.done(result) }
 
 func (b *busySite) startLoad() {
 	var starts []string // of one partition of each group
@@ -56,7 +75,7 @@ func (b *busySite) awaitNext(rate float64) {
 func (b *busySite) keepSending(starts []string) {
 	senders := make([]busySender, b.senders)
 	for i := range senders {
-		senders[i] = busySender{id: uint64(i), router: i % len(b.routerHosts)}
+		senders[i] = busySender{router: i % len(b.routerHosts)}
 	}
 	points, turns := cmp.Or(b.points, len(starts)), make([]int, len(starts))
 	for n := 0; !b.quiet; n++ {
@@ -88,7 +107,7 @@ func appendBusyLine(body []byte, prefix string, meter int, now int64) []byte {
 func (b *busySite) deliver(s *busySender, request *sentRequest, body []byte) {
 	for pause := 50 * time.Millisecond; ; request.resent++ {
 		at := s.router
-		result, better := b.submitTo(at, s.id, body)
+		result, better := b.submitTo(at, s, body)
 		switch {
 		case better >= 0:
 			s.router = better
@@ -106,19 +125,25 @@ func (b *busySite) deliver(s *busySender, request *sentRequest, body []byte) {
 }
 
 // submitTo returns a router's answer, if it gives one. If it is late and not ready, better is another that is, and otherwise -1.
-func (b *busySite) submitTo(at int, sender uint64, body []byte) (result *router.Result, better int) {
+func (b *busySite) submitTo(at int, s *busySender, body []byte) (result *router.Result, better int) {
 	const suspectAfter, lookAgain, othersAsked = 500 * time.Millisecond, 170 * time.Millisecond, 5
 	h, done := b.routerHosts[at], b.NewSignal()
 	if !h.up() {
 		return nil, -1
 	}
 	process := h.process
+	if s.process != process {
+		s.process, s.connection = process, new(router.Sender)
+	}
+	receiving, parsing := b.requestCost(len(body))
+	w := &router.Write{Lines: body, Unit: time.Millisecond, Memory: int64(len(body)), Cost: int64(len(body)), Sender: s.connection}
+	w.Source = busyWrite{process, parsing, func(r router.Result) {
+		result = &r
+		done.Notify()
+	}}
 	h.spawn(func() {
-		process.Charge(b.requestCost(len(body)))
-		h.router.Submit(router.Submission{Body: body, Unit: time.Millisecond, Timeout: router.AnswerWithin, Sender: sender, Done: func(r router.Result) {
-			result = &r
-			done.Notify()
-		}})
+		process.Charge(receiving)
+		h.router.Offer(w)
 	})
 	isReady := func(i int) bool { return b.routerHosts[i].up() && b.routerHosts[i].node.Ready() == nil }
 	for wait := suspectAfter; !done.Wait(wait) && process.Alive(); wait = lookAgain {
@@ -135,9 +160,9 @@ func (b *busySite) submitTo(at int, sender uint64, body []byte) (result *router.
 
 // requestCost is what a router spends on receiving and parsing a body: for 5,000 points, about eight packets and 2 ms.
 // The weight of points does not count, so that a few routers can fill the stores.
-func (b *busySite) requestCost(size int) time.Duration {
+func (b *busySite) requestCost(size int) (receiving, parsing time.Duration) {
 	const packetBytes, perByte = 60_000, 5 * time.Nanosecond
-	return time.Duration(2+size/packetBytes)*b.packet + time.Duration(size)*perByte
+	return time.Duration(2+size/packetBytes) * b.packet, time.Duration(size) * perByte
 }
 
 func (b *busySite) keepAskingForMeters(starts []string) {

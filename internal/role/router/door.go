@@ -1,0 +1,191 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// A sender repeats its whole batch if any part is refused. If each full group chose for itself, they would all work on different
+// requests, and few would be stored whole. So a request takes the credit of all its groups at one moment, or waits at the door.
+// Only its points for groups that are at ease go ahead, since a full group must hold up no other. What has passed the door is
+// never refused for overload. See journal/door.md.
+
+const (
+	// From its arrival, a write waits to be parsed for queuedFor, and for credit for heldFor. That leaves time to store it within 1.5 s.
+	queuedFor, heldFor = 850 * time.Millisecond, 1100 * time.Millisecond
+	// A group that has left its calls unanswered for silence is probably choosing a leader. Waits for it do not count, but a write is
+	// parsed within longestQueued, and its points are sent at least lastChance before its deadline.
+	silence, longestQueued, lastChance = 500 * time.Millisecond, 3 * time.Second, 200 * time.Millisecond
+)
+
+var (
+	groupFull = &failure{point.Overloaded, "points for these replicas arrive faster than they are stored"}
+	stalled   = &failure{point.Unavailable, "the replicas were too slow with earlier points for this one to be sent"}
+)
+
+// door admits parsed requests as the groups' credit allows.
+type door struct {
+	router *Router
+	full   [classes]atomic.Int64 // the lengths of wanted
+
+	mu      sync.Mutex
+	held    []*waiter        // by place
+	wanted  [classes][]*lane // those that they wait for
+	looking bool             // a task is about to look through them
+}
+
+// A posting is a sealed chain, and the lane that it is for.
+type posting struct {
+	to    *lane
+	first *parcel
+}
+
+// A waiter is those of a request's postings that have not passed the door.
+type waiter struct {
+	postings []posting
+	place    place
+	since    time.Duration // when its wait began to count
+	deadline time.Duration // the request's
+}
+
+// mostFull reports whether requests of a class wait for most of the groups.
+func (d *door) mostFull(c class) bool {
+	full := d.full[c].Load()
+	return full > 0 && 2*full > int64(len(d.router.layout.Load().serving))
+}
+
+// pressed reports whether any request waits for credit.
+func (d *door) pressed() bool {
+	return d.full[live].Load()+d.full[backfill].Load()+d.full[late].Load() > 0
+}
+
+// enter admits what it can of a request, and holds the rest. It appends the admitted postings to passed, for the caller to send.
+func (d *door) enter(w waiter, passed []posting, now time.Duration) []posting {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if passed = d.try(&w, passed, now); len(w.postings) > 0 {
+		kept := w
+		kept.postings = slices.Clone(w.postings)
+		i, _ := slices.BinarySearchFunc(d.held, w.place.at+1, func(other *waiter, at time.Duration) int { return cmp.Compare(other.place.at, at) })
+		d.held = slices.Insert(d.held, i, &kept)
+		d.countFull()
+	}
+	return passed
+}
+
+// try moves the postings that may go from a waiter to passed, and takes their credit.
+func (d *door) try(w *waiter, passed []posting, now time.Duration) []posting {
+	hasCredit := func(p posting) bool {
+		switch {
+		case w.place.modest:
+			return p.to.bears(p.first.class, overdrawn)
+		case p.to.wanted[p.first.class]:
+			return p.to.bears(p.first.class, atEase) // The rest is kept for those that wait.
+		}
+		return p.to.bears(p.first.class, whole)
+	}
+	goes := hasCredit
+	if slices.ContainsFunc(w.postings, func(p posting) bool { return !hasCredit(p) && !p.to.isSilent(now) }) {
+		goes = func(p posting) bool { return p.to.bears(p.first.class, atEase) }
+	}
+	before := len(passed)
+	w.postings, passed = takeOut(w.postings, passed, goes)
+	for _, p := range passed[before:] {
+		p.to.take(p.first)
+	}
+	for _, p := range w.postings {
+		if c := p.first.class; !p.to.wanted[c] {
+			p.to.wanted[c] = true
+			d.wanted[c] = append(d.wanted[c], p.to)
+		}
+	}
+	return passed
+}
+
+// countFull publishes how many lanes are wanted.
+func (d *door) countFull() {
+	for c, lanes := range d.wanted {
+		d.full[c].Store(int64(len(lanes)))
+	}
+}
+
+// noteAnswer is called when a lane has got credit back.
+func (d *door) noteAnswer(l *lane) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.looking || l.wanted == [classes]bool{} {
+		return
+	}
+	d.looking = true
+	d.router.rt.Go(func() {
+		d.look(d.router.rt.Elapsed())
+		d.router.queue.staff()
+	})
+}
+
+// look admits the held requests that now have credit, and refuses those that have waited for long enough, or do not fit in
+// memory. It reports whether any waits for a silent group.
+func (d *door) look(now time.Duration) (failover bool) {
+	var passed []posting
+	var refused []*waiter
+	d.mu.Lock()
+	d.looking = false
+	for c, lanes := range d.wanted {
+		for _, l := range lanes {
+			l.wanted[c] = false
+		}
+		d.wanted[c] = lanes[:0]
+	}
+	room := d.router.points.most.Load() / 3
+	d.held = slices.DeleteFunc(d.held, func(w *waiter) bool {
+		passed = d.try(w, passed, now)
+		if slices.ContainsFunc(w.postings, func(p posting) bool { return p.to.isSilent(now) }) {
+			w.since, failover = now, true
+		}
+		expired := len(w.postings) > 0 && (room < 0 || now-w.since > heldFor || w.deadline-now < lastChance)
+		if expired {
+			refused = append(refused, w)
+		} else {
+			room -= w.memory()
+		}
+		return expired || len(w.postings) == 0
+	})
+	d.countFull()
+	d.mu.Unlock()
+	send(passed)
+	for _, w := range refused {
+		w.refuse(now)
+	}
+	return failover
+}
+
+func (w *waiter) memory() (bytes int64) {
+	for _, p := range w.postings {
+		for part := p.first; part != nil; part = part.next {
+			bytes += int64(part.size)
+		}
+	}
+	return bytes
+}
+
+func (w *waiter) refuse(now time.Duration) {
+	for _, p := range w.postings {
+		if p.to.isSilent(now) {
+			p.first.fail(stalled).release()
+		} else {
+			p.first.fail(groupFull).release()
+		}
+	}
+}
+
+// send gives postings that have passed the door to their lanes.
+func send(passed []posting) {
+	for _, p := range passed {
+		p.to.offer(p.first)
+	}
+}
