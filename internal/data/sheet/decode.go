@@ -172,8 +172,29 @@ func fill(numbers []uint32, next, rise uint32) {
 	}
 }
 
+// readLoneNumbers reads runs for as long as each has one number and a short step, as those of shuffled lines do. It returns how many,
+// and the number after the last.
+func readLoneNumbers(d *varint.Reader, numbers []uint32, expected uint32) (read int, _ uint32) {
+	rest := d.Rest
+	for ; read < len(numbers) && len(rest) >= 4; read++ {
+		step, size := varint.Short(binary.LittleEndian.Uint32(rest))
+		if size > 4 || step&1 != 0 || step == 0 {
+			break
+		}
+		numbers[read] = expected + uint32(varint.Unzigzag(uint64(step>>1-1)))
+		expected, rest = numbers[read]+1, rest[size:]
+	}
+	d.Rest = rest
+	return read, expected
+}
+
 func readNumbers(d *varint.Reader, numbers []uint32) {
 	for expected := uint32(0); len(numbers) > 0; {
+		var read int
+		if read, expected = readLoneNumbers(d, numbers, expected); read == len(numbers) {
+			return
+		}
+		numbers = numbers[read:]
 		step, length := d.Uint(), 1
 		if step&1 != 0 {
 			length += d.Below(len(numbers))

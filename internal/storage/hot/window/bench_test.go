@@ -58,6 +58,7 @@ var shapes = []shape{
 	{name: "regional"},
 	{name: "scattered", fleet: func(c *fleet.Config) { c.Scattered = true }},
 	{name: "collectors", fleet: func(c *fleet.Config) { c.BatchPoints = 0 }},
+	{name: "collectors-shuffled", fleet: func(c *fleet.Config) { c.BatchPoints, c.Shuffle = 0, true }},
 	{name: "shuffled", fleet: func(c *fleet.Config) { c.Scattered, c.Shuffle = true, true }},
 	{name: "jitter", fleet: func(c *fleet.Config) { c.Jitter = 400 * time.Millisecond }},
 	{name: "long-decimals", fleet: func(c *fleet.Config) { c.LongDecimals = true }},

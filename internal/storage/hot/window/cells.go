@@ -125,30 +125,41 @@ type targets struct {
 	rooms [sheet.MaxPoints]uint8
 }
 
+// noHead is the head of the cell that a point with no meter is aimed at. It is only read.
+var noHead uint64
+
 // aim sets t to the first cells of the numbered meters, whose rows have rowWords words. It brings the cells into the
-// processor's cache, with loads that do not wait for each other.
+// processor's cache, with loads that do not wait for each other, nor for a branch that shuffled numbers would mislead.
 func (s *cells) aim(t *targets, numbers []uint32, rowWords int) error {
+	for i := s.aimOpen(t, numbers, 0, uint32(rowWords)); i < len(numbers); i = s.aimOpen(t, numbers, i, uint32(rowWords)) {
+		if numbers[i] == meters.None {
+			t.cells[i], t.rooms[i], i = cell{&noHead}, 0, i+1
+		} else if _, err := s.open(numbers[i], rowWords); err != nil {
+			return err
+		}
+	}
 	var touched uint64
-	for i := 0; i < len(numbers); {
-		meter, start := numbers[i], i
-		if meter == meters.None {
-			t.rooms[uint8(i)], i = 0, i+1
-			continue
-		}
-		if _, open := s.first(meter); !open {
-			if _, err := s.open(meter, rowWords); err != nil {
-				return err
-			}
-		}
-		p := s.pages[meter/pageMeters]
-		for ; uint(i) < uint(len(numbers)) && numbers[i]^meter < pageMeters; i++ {
-			c := p.cellOf(numbers[i])
-			t.cells[uint8(i)], t.rooms[uint8(i)], touched = c, uint8(p.room), touched+*c.head
-		}
-		s.pages[meter/pageMeters].words += uint32((i - start) * rowWords)
+	for _, c := range t.cells[:len(numbers)] {
+		touched += *c.head
 	}
 	runtime.KeepAlive(touched)
 	return nil
+}
+
+// aimOpen aims at the meters from a place on for as long as their pages are open, and returns the place of the first whose page is not.
+//
+//go:noinline
+func (s *cells) aimOpen(t *targets, numbers []uint32, i int, rowWords uint32) int {
+	for pages := s.pages; uint(i) < uint(len(numbers)); i++ {
+		place := int(numbers[i] / pageMeters)
+		if place >= len(pages) || pages[place].cells.head == nil {
+			break
+		}
+		p := &pages[place]
+		t.cells[uint8(i)], t.rooms[uint8(i)] = p.cellOf(numbers[i]), uint8(p.room)
+		p.words += rowWords
+	}
+	return i
 }
 
 // append stores the points from a place on for as long as each can follow the rows of its meter's first cell, and returns the place

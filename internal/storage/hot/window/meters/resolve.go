@@ -84,7 +84,9 @@ func (t *Table) Number(pts *batch.Points, numbers []uint32) {
 func (r *resolver) find(places []uint8) []uint8 {
 	for _, stride := range [...]int{firstAnchorEvery, anchorEvery} {
 		places = r.open(places[:0], stride)
-		r.lookUp(places)
+		if r.lookUp(places); stride == anchorEvery {
+			r.searchHuddles(places)
+		}
 		for _, place := range places {
 			if number := r.numbers[place]; number != Unresolved {
 				r.followBack(int(place)-1, number-1)
