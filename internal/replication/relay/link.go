@@ -18,7 +18,8 @@ const (
 	relayPatience, storePatience = 200 * time.Millisecond, 700 * time.Millisecond
 	// Silence must last for secondLook more, in which a node that was itself held up reads its connections.
 	secondLook = 20 * time.Millisecond
-	// A peer that has been given up is left out for leftOutFor, and until it is heard. It is asked for a receipt once in greetingPause.
+	// A peer that has been given up is left out until it is heard, and is asked for a receipt once in greetingPause. A relay stays out for
+	// leftOutFor at least, since it may stall again. A store does not: all routers would call it themselves, just when it is short of time.
 	leftOutFor, greetingPause = 5 * time.Second, time.Second
 	// forgetAfter outlasts any write's call.
 	forgetAfter = 5 * time.Second
@@ -93,7 +94,7 @@ func (l *link) settle() { l.owed = max(0, l.owed-1) }
 
 func (l *link) hear(now time.Duration) { l.heardAt, l.verdictAt, l.silent = now, 0, false }
 
-func (l *link) block(store string, now time.Duration) { l.blockedUntil[store] = now + leftOutFor }
+func (l *link) block(store string, now time.Duration) { l.blockedUntil[store] = now + greetingPause }
 
 // silentAt returns when the peer will have been silent for too long.
 func (l *link) silentAt() time.Duration {
@@ -128,7 +129,10 @@ func (r *Relays) usable(l *link, now time.Duration) bool {
 func (r *Relays) giveUp(l *link, now time.Duration) {
 	calls := l.awaited
 	l.awaited, l.askedAt, l.verdictAt = nil, nil, 0
-	l.silent, l.outUntil, l.greetingAt = true, now+leftOutFor, now+greetingPause
+	l.silent, l.greetingAt = true, now+greetingPause
+	if !r.roster.isStore(l.addr) {
+		l.outUntil = now + leftOutFor
+	}
 	for _, call := range calls {
 		r.bounce(call, now)
 	}

@@ -32,6 +32,8 @@ const (
 	answerHold = 12 * time.Millisecond
 	// A relay that has been held up for staleAfter passes nothing on, since its callers have long taken another way.
 	staleAfter = time.Second
+	// A team is busy for busyFor after a mate's last call.
+	busyFor = time.Second
 )
 
 // ErrLost ends a call whose way has failed. The store may have got the call, and is not to blame.
@@ -54,7 +56,7 @@ type Relays struct {
 	// lost are this node's own calls that have failed, and are ended once the lock is free.
 	lost []awaited
 
-	passed atomic.Int64
+	passed, busyUntil atomic.Int64
 }
 
 // New returns a node's Relays, which serve the other nodes from then on.
@@ -72,6 +74,9 @@ func (r *Relays) HasTeam() bool {
 	r.roster.update(r.view(), r.self)
 	return len(r.roster.team) > 0
 }
+
+// TeamIsBusy reports whether other routers have lately sent calls through this one. The leaders then have many callers.
+func (r *Relays) TeamIsBusy() bool { return int64(r.rt.Elapsed()) < r.busyUntil.Load() }
 
 // Passed counts the calls that this router has passed on for others.
 func (r *Relays) Passed() int64 { return r.passed.Load() }
@@ -166,6 +171,7 @@ func (r *Relays) route(from *link, it item, isStale bool, now time.Duration) (ow
 		mayPass := !isStale && r.roster.isRouter(r.self) && r.roster.isStore(call.store)
 		if mayPass && r.usable(r.link(call.store), now) {
 			r.passed.Add(1)
+			r.busyUntil.Store(int64(now + busyFor))
 			r.ask(r.link(call.store), toStore, call, it.body, now)
 		} else {
 			r.bounce(call, now)

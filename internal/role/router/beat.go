@@ -32,6 +32,11 @@ func (r *Router) keepTime() {
 			a.give(r.rt.Elapsed())
 		}
 		step := next.step
+		// Senders that have run out of connections look as if they waited for each answer. But among many routers, a shorter step
+		// would multiply the leaders' messages just when their answers are late, and they would never catch up.
+		if next.busy && r.agent.Crowded() {
+			step = max(step, rpc.BeatLength)
+		}
 		if !r.fewLanes() {
 			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn.
 		}

@@ -92,3 +92,23 @@ func TestLanesTakeNoTurnsWhileTheirCallsShareMessages(t *testing.T) {
 		}
 	})
 }
+
+func TestSendersThatHaveRunOutOfConnectionsKeepTheBeatAmongManyRouters(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const groups, seconds = 3, 5
+		r.cluster.TeamIsBusy = true
+		r.answerIn(200 * time.Millisecond)
+		r.waitingSenders(100, 5*time.Second)
+		r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+			r.Sleep(r.Between(20*time.Millisecond, 200*time.Millisecond))
+			return nil
+		}
+		before := r.Stats().Calls
+		if r.waitingSenders(100, seconds*time.Second); r.Stats().Calls-before > groups*26*seconds {
+			t.Errorf("%d calls", r.Stats().Calls-before)
+		}
+		r.answerIn(commitTime)
+		r.Sleep(time.Second)
+		r.expect(r.lines(6, "amx", 0), "6", commitTime)
+	})
+}

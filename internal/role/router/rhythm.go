@@ -131,6 +131,7 @@ func (h *rhythm) leave(a answer, mayWait bool) (give bool) {
 type cue struct {
 	step    time.Duration
 	answers []answer // that a headcount has withheld, and that are now to be given
+	busy    bool     // requests overlap
 	stop    bool     // the router's task ends
 }
 
@@ -153,6 +154,7 @@ func (h *rhythm) next(calls int, odd, pressed bool) (c cue) {
 	}
 	h.running = h.idle < idleBeats
 	c.step, c.stop = h.step, !h.running
+	c.busy = h.calm <= calmBeats
 	if h.count.underWay() {
 		c.step = min(c.step, rpc.BeatLength) // so that the port reads its connections in each beat
 	}

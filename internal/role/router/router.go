@@ -48,6 +48,8 @@ type Agent interface {
 	Beat() *rpc.Beat
 	// HasRelays reports whether the calls of a beat share messages.
 	HasRelays() bool
+	// Crowded reports whether so many routers are writing that the leaders cannot bear calls off the beat.
+	Crowded() bool
 }
 
 // Router takes writes. It runs tasks only while it has points to send, so it needs no closing.

@@ -25,8 +25,8 @@ type Cluster struct {
 	Credit, Pace int
 	// CutOff keeps new views from the router unless it asks for one, and ControlDown keeps them even then.
 	CutOff, ControlDown bool
-	// Relayed says that the router's calls share messages.
-	Relayed bool
+	// Relayed says that the router's calls share messages, and TeamIsBusy that other routers' do too.
+	Relayed, TeamIsBusy bool
 	// ControlDelay is how long control takes to give a view.
 	ControlDelay time.Duration
 	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
@@ -97,6 +97,9 @@ func (c *Cluster) Settings() *cluster.Settings { return &c.truth.Load().Settings
 
 // Clock is Settings for the clock.
 func (c *Cluster) Clock() *cluster.Clock { return &c.truth.Load().Clock }
+
+// Crowded implements router.Agent.
+func (c *Cluster) Crowded() bool { return c.TeamIsBusy }
 
 // HasRelays implements router.Agent.
 func (c *Cluster) HasRelays() bool { return c.Relayed }
