@@ -75,6 +75,14 @@ type Status struct {
 	Problems []Problem `json:"problems"`
 	// MaxAge is how far behind Time a point may be stamped.
 	MaxAge time.Duration `json:"max_age"`
+	Front  Front         `json:"front,omitzero"`
+}
+
+// Front is the part of a cluster that takes live points. In a small cluster that is all of it.
+type Front struct {
+	Groups    int      `json:"groups"`
+	AllGroups int      `json:"all_groups"`
+	Stores    []string `json:"stores"`
 }
 
 // Problem is something that an operator should know of.

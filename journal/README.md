@@ -126,6 +126,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [horizon-rule](horizon-rule.md) | A lead alone, or pledges that keep writes going without control? |
 | [old-schemes](old-schemes.md) | How do three years of schemes stay out of every node's memory? |
 | [autopilot](autopilot.md) | How is a heatwave told from noise, and how much should move? |
+| [write-front](write-front.md) | How many stores should take live points, and which? |
 | [planner-restraint](planner-restraint.md) | How does the planner keep from making a fault worse? |
 | [clocks](clocks.md) | How long must a wrong clock last before anything follows it? |
 | [strangers](strangers.md) | How are another cluster, and control on old disks, recognised? How does a long timeline travel? |

@@ -13,7 +13,7 @@ import (
 const (
 	keysOfAll      = "config url token ca json tz timeout wait patience retry-for batch parallel gzip"
 	keysOfSettings = "stores replicas partitions sample-meters lead late-window max-age max-future hot-retention cold-retention cold-bucket cold-url " +
-		"keep-raw autopilot fields meter-tag field-tags ignore-tags measurements"
+		"keep-raw autopilot min-front fields meter-tag field-tags ignore-tags measurements"
 	keysOfServers = "dir listen credentials insecure browser-host log-format log-level"
 	keysOfText    = "date-order encoding time-format decimal"
 	keysOfInput   = keysOfText + " format precision dash missing column meter-tag refused"

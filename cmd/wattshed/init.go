@@ -59,6 +59,7 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	set.StringVar(&s.MeterTag, "meter-tag", s.MeterTag, "line-protocol tag that holds the meter id")
 	addSeriesFlags(set, &s.Series)
 	set.BoolVar(&s.Autopilot, "autopilot", s.Autopilot, "split, merge and move partitions as load shifts")
+	set.IntVar(&s.MinFront, "min-front", 0, minFrontHelp)
 	cmd.Flags().AddFlagSet(set)
 	return f
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
+const minFrontHelp = "the fewest `groups` that take live points in a large cluster; 0 means 16"
+
 func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "settings",
@@ -36,6 +38,7 @@ func newSettingsCommand() *cobra.Command {
 	flags.Var((*duration)(&cold), "cold-retention", "keep history at least this long")
 	coldURL := flags.String("cold-url", "", "add a cold store, or give the `URL` that its bucket has moved to")
 	autopilot := flags.Bool("autopilot", false, "split, merge and move partitions as load shifts")
+	minFront := flags.Int("min-front", 0, minFrontHelp)
 	addFields := flags.StringSlice("add-fields", nil, "names of more values that a meter may report; a field can never be removed")
 	kinds := cluster.FieldKinds{}
 	flags.Var(kindsFlag{kinds}, "field-kind", "declare or change what a field measures: `FIELD=KIND`, with power, power_end, energy, energy_end, "+
@@ -53,6 +56,7 @@ func newSettingsCommand() *cobra.Command {
 			ColdRetention: ifGiven(cmd, "cold-retention", &cold),
 			ColdURL:       ifGiven(cmd, "cold-url", coldURL),
 			Autopilot:     ifGiven(cmd, "autopilot", autopilot),
+			MinFront:      ifGiven(cmd, "min-front", minFront),
 			FieldKinds:    ifGiven(cmd, "field-kind", &kinds),
 			IgnoreTags:    ifGiven(cmd, "ignore-tags", &series.IgnoreTags),
 			FieldTags:     ifGiven(cmd, "field-tags", &series.FieldTags),
@@ -124,7 +128,7 @@ func describeSettings(out io.Writer, s cluster.Settings) {
 	fmt.Fprintf(out, "max-age\t%s\n", span(s.AgeLimit()))
 	fmt.Fprintf(out, "hot-retention\t%s\ncold-bucket\t%s\ncold-retention\t%s\n", span(s.HotRetention), span(s.ColdBucket), span(s.ColdRetention))
 	fmt.Fprintf(out, "keep-raw\t%t\ncold-url\t%s\n", s.KeepRaw, cmp.Or(s.ColdURL, "none; data stays hot and is never dropped"))
-	fmt.Fprintf(out, "fields\t%s\nmeter-tag\t%s\nautopilot\t%t\n", strings.Join(s.Fields, ","), s.MeterTag, s.Autopilot)
+	fmt.Fprintf(out, "fields\t%s\nmeter-tag\t%s\nautopilot\t%t\nmin-front\t%d\n", strings.Join(s.Fields, ","), s.MeterTag, s.Autopilot, s.LeastFront())
 	fmt.Fprintf(out, "field-kind\t%s\n", cmp.Or(s.FieldKinds.String(), "none"))
 	describeSeries(out, s.Series)
 }

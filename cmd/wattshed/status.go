@@ -56,12 +56,25 @@ func awaitStatus(ctx context.Context, api *client.Client, wait time.Duration, do
 	}
 }
 
+// hasReserves reports whether the live points go to some of the stores only.
+func hasReserves(status client.Status) bool {
+	inReserve := func(n client.NodeStatus) bool {
+		_, inFront := slices.BinarySearch(status.Front.Stores, n.Name)
+		return n.Leads > 0 && !inFront
+	}
+	return status.Front.Groups > 0 && slices.ContainsFunc(status.Nodes, inReserve)
+}
+
 func describeStatus(out io.Writer, status client.Status) {
 	fmt.Fprintln(out, "NODE\tSTATE\tROLES\tZONE\tHTTP\tPOINTS APPLIED")
+	narrow := hasReserves(status)
 	for _, n := range status.Nodes {
 		roles := strings.Join(n.Roles, ",")
 		if n.ControlLeader {
 			roles += " (leads control)"
+		}
+		if _, inFront := slices.BinarySearch(status.Front.Stores, n.Name); inFront && narrow {
+			roles += " (in the front)"
 		}
 		state := n.State
 		if !n.MaintenanceUntil.IsZero() {
@@ -73,6 +86,9 @@ func describeStatus(out io.Writer, status client.Status) {
 		fmt.Fprintln(out, "Settled: every partition has all its replicas, caught up.")
 	} else {
 		fmt.Fprintln(out, "Not settled: some partition lacks a replica, or one is catching up.")
+	}
+	if narrow {
+		fmt.Fprintf(out, "Front: %d of %d groups take live points, on %d stores.\n", status.Front.Groups, status.Front.AllGroups, len(status.Front.Stores))
 	}
 	fmt.Fprintf(out, "Health: %s\n", status.Health)
 	for _, problem := range status.Problems {

@@ -28,7 +28,7 @@ port=7000     # line n of HOSTS uses this plus 2n, and the next
 settings=()   # flags of `wattshed init`
 fleet=()      # flags that `wattshed bench` and `wattshed bench ids` share
 load=()       # the other flags of `wattshed bench`; with none, the cluster stays idle
-faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION WHOM": a fault_ function, and a pattern of names or such as zone-c
+faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION WHOM": a fault_ function, and a pattern of names, or a word of is_target
 # shellcheck disable=SC2034
 cut=()        # the seconds between which zone c is to be cut off. That is left to the network, or to rehearse.sh
 reserve=0     # --reserve-memory of each store
@@ -99,13 +99,35 @@ fault_kill_if_control_leader() {
   [ "$leader" != "$name" ] || { sleep 1 && fault_kill; }
 }
 
+in_front() { curl -sf -m 5 "$(http_url "$line")/metrics" | grep '^wattshed_front_replicas [1-9]' >/dev/null; }
+
+# is_target reports whether a fault strikes this node. zone-c is a zone. front-2 is the third store of the write front, and joiner-c is
+# each store of zone c that joins the front within 30 s. Those two go on meaning the stores that they first struck.
+is_target() {
+  local pattern=$1 limit=$((EPOCHSECONDS + 30))
+  if [ -z "${chosen[$pattern]:-}" ]; then
+    chosen[$pattern]=no
+    case $pattern in
+    front-*) in_front && [ "$(wattshed status --url "$(http_url "$line")" --json | jq -r ".front.stores[${pattern#*-}]")" = "$name" ] || return 1 ;;
+    "joiner-$zone")
+      ! in_front || return 1
+      until in_front; do ((EPOCHSECONDS < limit)) && sleep 0.5 || return 1; done
+      ;;
+    esac
+    chosen[$pattern]=yes
+  fi
+  [ "${chosen[$pattern]}" = yes ]
+}
+
 inflict() {
   local start at action pattern
+  local -A chosen
   for fault in "${faults[@]}"; do
     read -r at action pattern <<<"$fault"
-    [[ $name =~ ^($pattern)$ || $pattern == "zone-$zone" ]] || continue
+    [[ $name =~ ^($pattern)$ || $pattern == "zone-$zone" || $roles == *store && $pattern =~ ^(front-[0-9]+|joiner-$zone)$ ]] || continue
     start=${start:-$(load_start $((first_router + line % routers)))}
     sleep $((start + at > EPOCHSECONDS ? start + at - EPOCHSECONDS : 0))
+    is_target "$pattern" || continue
     echo "$(date -u +%FT%T.%3NZ) $action $name"
     "fault_$action"
   done

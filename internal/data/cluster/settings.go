@@ -29,12 +29,14 @@ type Settings struct {
 	FirstKinds    FieldKinds    `json:"first_kinds,omitempty"` // see SetKinds
 	MeterTag      string        `json:"meter_tag"`
 	Autopilot     bool          `json:"autopilot"`
+	MinFront      int           `json:"min_front,omitempty"` // 0 stands for the default, which LeastFront gives
 	Series
 }
 
 const (
 	day         = 24 * time.Hour
 	maxReplicas = 7
+	maxFront    = 1_000_000
 	minLead     = 100 * time.Millisecond
 	maxAge      = 100 * 365 * day
 )
@@ -59,6 +61,12 @@ func (s *Settings) FutureLimit() time.Duration {
 // AgeLimit is how far behind cluster time a point may be stamped. It is from the late window up to the hot retention.
 func (s *Settings) AgeLimit() time.Duration {
 	return min(cmp.Or(s.MaxAge, s.HotRetention), s.HotRetention)
+}
+
+// LeastFront is the fewest groups to which the autopilot narrows the write front.
+func (s *Settings) LeastFront() int {
+	const byDefault = 16
+	return cmp.Or(s.MinFront, byDefault)
 }
 
 // SetHotRetention changes the hot retention, and lowers MaxAge with it.
@@ -114,6 +122,8 @@ func (s *Settings) Validate() error {
 		return errors.New("cold-retention must be at least the hot-retention")
 	case max(s.Lead, s.MaxFuture, s.ColdBucket, s.ColdRetention) > maxAge:
 		return errors.New("no duration may pass 100 years")
+	case s.MinFront < 0 || s.MinFront > maxFront:
+		return fmt.Errorf("min-front must be from 1 to %d, or 0 for the default", maxFront)
 	case s.KeepRaw && s.ColdURL == "":
 		return errors.New("keep-raw needs a cold-url")
 	case s.MeterTag == "":

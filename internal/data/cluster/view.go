@@ -77,6 +77,27 @@ func (v *View) Routers() (routers []*Node) {
 	return routers
 }
 
+// Front returns the groups that have current partitions, and so take the live points.
+func (v *View) Front() map[timeline.GroupID]bool {
+	groups := map[timeline.GroupID]bool{}
+	for _, p := range v.Timeline.Current() {
+		groups[p.Group] = true
+	}
+	return groups
+}
+
+// FrontStores returns the names of the stores of those groups, in order.
+func (v *View) FrontStores() []string {
+	stores := []string{}
+	for id := range v.Front() {
+		for _, m := range v.Groups[id].Staying() {
+			stores = append(stores, m.Node)
+		}
+	}
+	slices.Sort(stores)
+	return slices.Compact(stores)
+}
+
 // Intact reports whether the member's node still has the disk that the member lives on.
 func (v *View) Intact(m Member) bool { return v.Node(m.Node).Disk == m.Disk }
 

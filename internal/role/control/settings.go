@@ -27,11 +27,11 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 		allowed.HotRetention, allowed.ColdRetention, allowed.Autopilot = settings.HotRetention, settings.ColdRetention, settings.Autopilot
 		allowed.Series, allowed.ColdURL = settings.Series, cmp.Or(settings.ColdURL, allowed.ColdURL)
 		allowed.Lead, allowed.MaxFuture, allowed.MaxAge, allowed.Fields = settings.Lead, settings.MaxFuture, settings.MaxAge, settings.Fields
-		allowed.FieldKinds, allowed.FirstKinds = settings.FieldKinds, settings.FirstKinds
+		allowed.FieldKinds, allowed.FirstKinds, allowed.MinFront = settings.FieldKinds, settings.FirstKinds, settings.MinFront
 		if !reflect.DeepEqual(allowed, settings) {
-			return rpc.Errorf(rpc.Invalid, "only lead, max-future, max-age, hot-retention, cold-retention, cold-url, autopilot, fields, field kinds, ignore-tags, field-tags and measurements can change on a running cluster")
+			return rpc.Errorf(rpc.Invalid, "only lead, max-future, max-age, hot-retention, cold-retention, cold-url, autopilot, min-front, fields, field kinds, ignore-tags, field-tags and measurements can change on a running cluster")
 		}
-		if err := checkKinds(d.view, &settings); err != nil {
+		if err := checkFormat(d.view, &settings); err != nil {
 			return err
 		}
 		if len(settings.Fields) > len(req.From.Fields) || !maps.Equal(settings.FieldKinds, req.From.FieldKinds) {
@@ -51,8 +51,11 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 	})
 }
 
-// checkKinds refuses kinds that some of the cluster's programs would misread.
-func checkKinds(view *cluster.View, settings *cluster.Settings) error {
+// checkFormat refuses settings that some of the cluster's programs would misread or drop.
+func checkFormat(view *cluster.View, settings *cluster.Settings) error {
+	if settings.MinFront != 0 && view.Format < cluster.FormatFront {
+		return rpc.Errorf(rpc.Unavailable, "min-front needs cluster format %d; ask again once every node is upgraded", cluster.FormatFront)
+	}
 	if settings.NeedsFormatSteps() && view.Format < cluster.FormatSteps {
 		return rpc.Errorf(rpc.Unavailable, "the kinds energy, energy_end, net and counter, and a change of kind, need cluster format %d; "+
 			"ask again once every node is upgraded", cluster.FormatSteps)

@@ -55,18 +55,27 @@ func (l *layout) improve() string {
 		return ""
 	case l.view.Timeline.Cutovers() == 0 && len(l.pieces) == 1:
 		return l.spread()
+	}
+	// The front's changes have waits of their own.
+	if reason := l.tryEach((*layout).widenFront, (*layout).mendFront, (*layout).narrowFront); reason != "" {
+		return reason
+	}
+	switch {
 	case known < periodSeconds || l.ebbing() || l.restrained():
 		return ""
+	case l.planner.disturbances.troubled.on:
+		return l.tryEach((*layout).rebalance, (*layout).rebalanceHeld)
 	}
-	steps := []func(*layout) string{(*layout).mergeBack, (*layout).rebalance, (*layout).rebalanceHeld, (*layout).consolidate, (*layout).tidy}
-	if l.planner.disturbances.troubled.on {
-		steps = []func(*layout) string{(*layout).rebalance, (*layout).rebalanceHeld}
-	}
+	return l.tryEach((*layout).mergeBack, (*layout).rebalance, (*layout).rebalanceHeld, (*layout).turnFront, (*layout).consolidate, (*layout).tidy)
+}
+
+// tryEach returns the reason of the first step that drafts something harmless, or "".
+func (l *layout) tryEach(steps ...func(*layout) string) string {
 	for _, step := range steps {
 		if reason := step(l); reason != "" && l.harmless() {
 			return reason
 		}
-		if slices.ContainsFunc(l.pieces, func(p *piece) bool { return p.changed() || p.yielding && !p.held }) {
+		if l.redrawn || slices.ContainsFunc(l.pieces, func(p *piece) bool { return p.changed() || p.yielding && !p.held }) {
 			*l = *l.planner.newLayout(l.view)
 		}
 	}
@@ -150,7 +159,7 @@ func (l *layout) spread() string {
 	if len(l.usable) == 1 || !p.group.usable {
 		return ""
 	}
-	homes := slices.DeleteFunc(slices.Clone(l.usable), func(g *group) bool { return !g.sound && p.group.sound })
+	homes := slices.DeleteFunc(slices.Clone(l.usable), func(g *group) bool { return !g.sound && p.group.sound || l.narrow && g.surplus })
 	rounds := max(1, min(spreadPerGroup, maxSpread/len(homes)))
 	for left := rounds * len(homes); left > 1 && len(l.sampled(p)) > 1; left-- {
 		count, _ := take(l.sampled(p), p.rate/float64(left), false)

@@ -67,11 +67,11 @@ func (l *layout) shift() {
 func (l *layout) flows() []flow {
 	given := make([]float64, len(l.groups))
 	movable := map[*group]float64{}
-	order := slices.Clone(l.usable)
+	order := slices.DeleteFunc(slices.Clone(l.usable), func(g *group) bool { return l.narrow && g.surplus })
 	for sweep, shifted := 0, true; shifted && sweep < maxSweeps; sweep++ {
 		shifted = false
 		slices.SortStableFunc(order, func(a, b *group) int { return cmp.Compare(b.price(), a.price()) })
-		cheapest := l.roomiest((*group).open, anyGroup)
+		cheapest := l.cheapest()
 		for _, g := range order {
 			to, rate := bestTaker(g, cheapest)
 			if to == nil {
@@ -87,7 +87,7 @@ func (l *layout) flows() []flow {
 			to.add(rate)
 			given[g.id] += rate
 			given[to.id] -= rate
-			shifted, cheapest = true, l.roomiest((*group).open, anyGroup)
+			shifted, cheapest = true, l.cheapest()
 		}
 	}
 	flows := make([]flow, len(l.usable))
@@ -96,6 +96,12 @@ func (l *layout) flows() []flow {
 		g.add(given[g.id])
 	}
 	return flows
+}
+
+// cheapest returns the group with the most room that is not in reserve, and if possible is open.
+func (l *layout) cheapest() *group {
+	serves := func(g *group) bool { return !l.narrow || needed(g) }
+	return l.roomiest(func(g *group) bool { return serves(g) && g.open() }, serves)
 }
 
 // bestTaker returns the best group for g to shift load to. It considers the cheapest group of all,

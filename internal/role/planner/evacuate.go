@@ -44,6 +44,9 @@ func (l *layout) evacuate() string {
 			continue
 		}
 		reasons = append(reasons, fmt.Sprintf("group %d %s", g.id, reason))
+		if heir := l.bestReserve(g); heir != nil && slices.ContainsFunc(homes, func(suits func(*group) bool) bool { return suits(heir) }) {
+			l.succeed(g, heir)
+		}
 		for len(g.pieces) > 0 {
 			g.pieces[0].moveTo(l.roomiest(homes...))
 		}
@@ -101,12 +104,12 @@ func (l *layout) canSpareUnsound() bool {
 // markSurplus picks the groups that a cluster which has shrunk does better without. Each group that takes points
 // costs its stores messages and syncs, however few the points.
 func (l *layout) markSurplus() {
-	stores := len(l.resources)
+	stores := len(l.stores)
 	if len(l.usable) <= max(2*minGroups, stores*3/2) || slices.ContainsFunc(l.usable, func(g *group) bool { return !g.sound }) {
 		return
 	}
 	left, active := len(l.usable), map[*resource]int{}
-	for _, store := range l.resources {
+	for _, store := range l.stores {
 		active[store] = len(store.groups)
 	}
 	for _, g := range slices.Backward(l.usable) {

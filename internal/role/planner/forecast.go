@@ -99,21 +99,23 @@ func (p *Planner) survey(view *cluster.View) {
 			node.share = r.ratio() * (1 - node.shed)
 		}
 	}
+	p.watchRoom(l)
 	totals := p.disturbances.totals[:]
 	totals[copy(totals, totals[1:])] = l.total
-	if p.secondsKnown() == keptSeconds && l.total >= leastLoad && len(l.usable) > 0 && !p.disturbances.troubled.on {
+	if p.secondsKnown() == keptSeconds && l.total >= leastLoad && countNeeded(l.usable) > 0 && !p.disturbances.troubled.on {
 		p.unrest.add(l)
 	}
 }
 
 func (u *unrest) add(l *layout) {
 	var swings []float64
-	for _, g := range l.usable {
+	front := l.front()
+	for _, g := range front {
 		swing := 0.0
 		for _, p := range g.pieces {
 			swing += p.swing
 		}
-		swings = append(swings, math.Abs(swing)*float64(len(l.usable))/l.total)
+		swings = append(swings, math.Abs(swing)*float64(len(front))/l.total)
 	}
 	u.readings[u.count%len(u.readings)] = median(swings)
 	u.count++

@@ -20,11 +20,13 @@ const (
 func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	p.now = now
 	var sum busyness
-	var stores float64
+	var stores, working, stolen float64
 	for i := range view.Nodes {
 		node, state := &view.Nodes[i], entry(p.nodes, view.Nodes[i].Name)
 		if away := !node.Serves(); node.Has(cluster.Store) && away != state.away.on && state.away.last != 0 {
-			p.disturbances.shakenAt = now
+			if !state.reserve {
+				p.disturbances.shakenAt = now
+			}
 			if !away {
 				state.returned = now
 			}
@@ -32,11 +34,14 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 		state.away.note(now, !node.Serves())
 		if node.Has(cluster.Store) && !node.Down {
 			used := state.busyness()
-			sum, stores = busyness{sum.cpu + used.cpu, sum.memory + used.memory, sum.disk + used.disk}, stores+1
+			sum.memory, sum.disk, stolen, stores = sum.memory+used.memory, sum.disk+used.disk, stolen+state.stolen, stores+1
+			if !state.reserve {
+				sum.cpu, working = sum.cpu+used.cpu, working+1
+			}
 		}
 	}
 	stores = max(stores, 1)
-	p.mean = busyness{sum.cpu / stores, sum.memory / stores, sum.disk / stores}
+	p.mean, p.meanStolen = busyness{sum.cpu / max(working, 1), sum.memory / stores, sum.disk / stores}, stolen/stores
 	p.watchDisturbances()
 	for i := range view.Groups {
 		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)

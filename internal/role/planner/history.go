@@ -43,6 +43,15 @@ func (h *history) add(now time.Duration, load *cluster.Load) bool {
 	return total > 0
 }
 
+// latest returns the points a second of the newest record, or 0 if that is not recent.
+func (h history) latest(now time.Duration) float64 {
+	if len(h) == 0 || now-h[len(h)-1].to > leaderSilence {
+		return 0
+	}
+	r := &h[len(h)-1]
+	return r.weight * float64(max(len(r.samples), 1)) / (r.to - r.from).Seconds()
+}
+
 // overlap returns the part of r that lies in the given seconds. They count back from the newest record, so
 // that a report which is still on its way leaves no hole.
 func (h history) overlap(r *record, second, count int) float64 {

@@ -30,7 +30,8 @@ func (l *layout) holds(s *timeline.Scheme) bool {
 func (l *layout) hold(p *piece) {
 	began := &l.view.Timeline.After(p.origin.Version - 1)[0]
 	p.held = began.Version == p.origin.Version && l.holds(began)
-	p.yielding = p.held && len(began.Begins) > len(began.Ends) && l.age(p.origin) >= settleTime(l.view.Settings)
+	p.split = p.held && len(began.Begins) > len(began.Ends)
+	p.yielding = p.split && l.age(p.origin) >= settleTime(l.view.Settings)
 }
 
 // release frees the held pieces that yield, and reports whether there were any.

@@ -20,7 +20,11 @@ type layout struct {
 	pieces    []*piece // one for each current partition at first, in key order until one is cut
 	groups    []*group // by id
 	usable    []*group
-	resources []*resource
+	stores    []*resource // of the usable groups
+	resources []*resource // those that are balanced: the front's stores, and the tasks of its groups
+	bounds    frontBounds
+	narrow    bool    // some groups are in reserve
+	redrawn   bool    // the front is no longer the one that the draft began with
 	recent    seconds // the whole cluster's load
 	total     float64 // the sum of the pieces' rates
 }
@@ -32,6 +36,7 @@ type piece struct {
 	origin   *timeline.Partition // the partition that it still is, or nil once it is cut or joined
 	renewed  bool                // it begins anew even if it is unchanged
 	held     bool                // a request made it, and its hold lasts
+	split    bool                // that request asked only for cuts
 	yielding bool                // the hold gives way if nothing else helps
 	rate     float64
 	peak     float64            // the highest rate that it has lately had
@@ -42,7 +47,7 @@ type piece struct {
 }
 
 func (p *Planner) newLayout(view *cluster.View) *layout {
-	l := &layout{planner: p, view: view}
+	l := &layout{planner: p, view: view, bounds: boundsOfFront(view)}
 	current := view.Timeline.Current()
 	for _, part := range current {
 		piece := &piece{keys: part.Keys, origin: part, peak: p.peaks[part.ID]}
@@ -63,10 +68,18 @@ func (p *Planner) newLayout(view *cluster.View) *layout {
 	for i, part := range current {
 		l.pieces[i].moveTo(l.groups[part.Group])
 	}
-	for _, r := range l.resources {
+	var front map[timeline.GroupID]bool
+	if front, l.narrow = frontOf(view); l.narrow {
+		l.markReserves(front)
+	} else {
+		l.markSurplus()
+	}
+	l.shareOut()
+	for _, r := range l.stores {
 		r.before = r.load
 		r.closed = r.closed || r.ratio() > 1 && peek(p.nodes, r.store).shed > 0
 	}
+	l.redrawn = false
 	return l
 }
 

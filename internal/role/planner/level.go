@@ -72,6 +72,9 @@ func (r *roster) level() {
 	byFill := func(a, b *stock) int { return cmp.Compare(a.fillWith(0), b.fillWith(0)) }
 	slices.SortStableFunc(stocks, byFill)
 	for _, giver := range slices.Backward(slices.Clone(stocks)) {
+		if p.front.narrow && giver.fillWith(0) <= crampedFill {
+			break // Moving the front evens out the disks with no copy.
+		}
 		for _, taker := range stocks {
 			if giver.incoming > 0 || giver.fillWith(0)-taker.fillWith(0) < leastGap {
 				break

@@ -26,6 +26,8 @@ type machine struct {
 	taken    int64   // of the disk, by other things
 	work     float64 // what it was asked for in the last second, as a part of its speed
 	others   float64 // the part of its processor that programs of a lower priority take
+	stolen   float64 // the part that its host takes
+	table    float64 // the meters that its memory holds, or 0 for any number
 	returned time.Duration
 	slowDisk bool
 }
@@ -38,6 +40,7 @@ type farm struct {
 	bytes    map[timeline.GroupID]int64
 	copied   map[uint64]int64 // by replica, for those still being copied
 	backlog  map[timeline.GroupID]float64
+	meters   map[timeline.GroupID]float64 // those that it has had in the last late window, in steps of one window
 	lines    cluster.Lines
 	leading  float64                      // what a point costs its leader
 	arrivals map[timeline.GroupID]float64 // how many times the fresh load reached the leader in the last second
@@ -86,15 +89,21 @@ func (f *farm) serving(g *cluster.Group) (members []cluster.Member) {
 // demand returns what each group is offered, and what that costs with the meters that have just moved to it.
 func (f *farm) demand() (offered, cost map[timeline.GroupID]float64) {
 	offered, cost = map[timeline.GroupID]float64{}, map[timeline.GroupID]float64{}
-	now := f.view.Clock.Time
+	now, meters := f.view.Clock.Time, map[timeline.GroupID]float64{}
 	for _, c := range f.fleet {
 		rate := float64(c.weight) / c.every.Seconds()
 		for _, meter := range c.meters {
 			group := f.place(meter, now).Group
-			offered[group] += rate
+			offered[group], meters[group] = offered[group]+rate, meters[group]+float64(c.weight)
 			cost[group] += rate * float64(1+oneIf(f.place(meter, now-int64(c.every)).Group != group))
 		}
 	}
+	for id, before := range f.meters {
+		if f.clock%f.view.Settings.LateWindow != 0 {
+			meters[id] = max(meters[id], before)
+		}
+	}
+	f.meters = meters
 	return offered, cost
 }
 
@@ -169,6 +178,7 @@ func (f *farm) copying(g *cluster.Group) bool {
 func (f *farm) describe(n *cluster.Node) *cluster.Report {
 	m := f.machines[n.Name]
 	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work+m.others), DiskTotal: m.disk, DiskFree: m.disk - m.taken}}
+	report.Usage.Stolen, report.Usage.CPU = m.stolen, min(1, report.Usage.CPU+m.stolen)
 	if f.catchingUp(n.Name) {
 		report.Usage.Background, report.Usage.CPU = 1-report.Usage.CPU, 1
 	}
@@ -189,6 +199,9 @@ func (f *farm) describe(n *cluster.Node) *cluster.Report {
 			for _, member := range g.Members {
 				replica.Conf = append(replica.Conf, member.Replica)
 			}
+		}
+		if m.table > 0 {
+			report.Usage.Meters += f.meters[g.ID] / m.table
 		}
 		report.Usage.DiskFree -= replica.HotBytes
 		report.Replicas = append(report.Replicas, replica)

@@ -17,7 +17,8 @@ type Planner struct {
 	// Control has the addresses in the --control of the node that plans.
 	Control []string
 
-	improveAt time.Duration // when lists of witnesses that work may next be improved
+	improveAt     time.Duration // when lists of witnesses that work may next be improved
+	witnessOutage spell         // how long more lists have lacked a witness than one update can mend
 
 	now      time.Duration
 	nodes    map[string]*nodeState
@@ -32,8 +33,10 @@ type Planner struct {
 	patience     time.Duration     // how long a node may be away before it is replaced
 	blamed       map[string]*blame // by address
 	disturbances disturbances
-	problems     []cluster.Problem                // of the last call to Groups
-	mean         busyness                         // of the stores that are up
+	problems     []cluster.Problem // of the last call to Groups
+	mean         busyness          // of the stores that are up; the CPU leaves out those in reserve
+	meanStolen   float64
+	front        frontMemory
 	peaks        map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
@@ -47,6 +50,7 @@ type nodeState struct {
 	usage      cluster.Usage
 	lines      cluster.Lines
 	strain
+	effort
 }
 
 type groupState struct {
@@ -54,6 +58,7 @@ type groupState struct {
 	led     time.Duration // when a leader last reported
 	short   spell         // how long its living members have been no majority
 	lost    spell         // how long the group has been unable to take writes
+	inFront spell         // how long it has had current partitions
 	history history
 	leader  string               // the node that last reported that it leads
 	conf    []uint64             // its voters and learners
@@ -88,7 +93,7 @@ func (s *spell) lasted(d time.Duration) bool { return s.on && s.last-s.first >= 
 
 // New returns a Planner that has heard nothing.
 func New() *Planner {
-	return &Planner{nodes: map[string]*nodeState{}, groups: map[timeline.GroupID]*groupState{}, blamed: map[string]*blame{}}
+	return &Planner{nodes: map[string]*nodeState{}, groups: map[timeline.GroupID]*groupState{}, blamed: map[string]*blame{}, front: frontMemory{patience: firstPatience}}
 }
 
 // Observe takes in one node's report.
@@ -115,7 +120,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		if !replica.CaughtUp && replica.Commit > youngLog && now-node.firstHeard < effectTime {
 			node.returned = now
 		}
-		if !replica.CaughtUp && node.returned != 0 && now-node.returned < longestReturn {
+		if !replica.CaughtUp && !node.reserve && node.returned != 0 && now-node.returned < longestReturn {
 			p.disturbances.shakenAt = now
 		}
 		if !replica.Leads || len(replica.Awaits) > 0 || replica.Term < g.term {
@@ -129,6 +134,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 			p.traffic.note(now, true)
 		}
 	}
+	p.weighEffort(node, r)
 }
 
 // Problems says which stores are slow, and which repairs cannot go ahead.

@@ -35,11 +35,14 @@ func (r *roster) patience() time.Duration {
 	if r.outage() {
 		p.outageUntil = p.now + wait
 	}
-	if p.now < p.outageUntil {
+	if p.inOutage() {
 		return wait * outagePatience
 	}
 	return wait
 }
+
+// inOutage reports whether many stores are down at once, or have lately been.
+func (p *Planner) inOutage() bool { return p.now < p.outageUntil }
 
 // outage reports whether a large share of the stores is down, or a whole zone.
 func (r *roster) outage() bool {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -30,6 +31,7 @@ type resource struct {
 	band
 	store      string // empty for a group's task
 	importance float64
+	weight     float64 // a store's fair share, as a part of an equal one
 	load, fair float64 // points a second
 	chance     float64 // how far the load may swing with no change in the fleet
 	groups     []*group
@@ -53,7 +55,7 @@ type group struct {
 	usable  bool        // it can take writes
 	whole   bool        // none of its members is missing
 	sound   bool        // it is whole, and none of its stores is full
-	surplus bool        // the cluster does better if it takes no points
+	surplus bool        // it is outside the front: the cluster does better if it takes no points
 	uses    []*resource // its own task, then its stores
 	pieces  []*piece
 }
@@ -131,41 +133,40 @@ func (l *layout) addGroups() {
 		for _, m := range record.Staying() {
 			if stores[m.Node] == nil {
 				stores[m.Node] = l.newStore(l.view.Node(m.Node))
-				l.resources = append(l.resources, stores[m.Node])
+				l.stores = append(l.stores, stores[m.Node])
 			}
 			stores[m.Node].groups = append(stores[m.Node].groups, g)
 			g.uses, g.sound = append(g.uses, stores[m.Node]), g.sound && !l.view.Node(m.Node).Full
 		}
 	}
-	l.markSurplus()
-	l.shareOut(l.view.Settings)
 }
 
-// newStore returns a store's resource. Until shareOut scales it, its fair share is relative, with 1 for an equal share.
+// newStore returns a store's resource.
 func (l *layout) newStore(node *cluster.Node) *resource {
-	r := &resource{band: storeBand, store: node.Name, importance: 1, fair: 1 - peek(l.planner.nodes, node.Name).shed}
+	r := &resource{band: storeBand, store: node.Name, importance: 1, weight: 1 - peek(l.planner.nodes, node.Name).shed}
 	if r.closed = !node.Serves() || node.Full || l.planner.tight(node.Name) || l.planner.untried(node.Name); r.closed {
 		r.tooLow, r.low = 0, 0
 	}
 	if node.Full {
-		r.fair = 1 - maxShed
+		r.weight = 1 - maxShed
 	}
 	return r
 }
 
-// shareOut sets the fair shares, and adds the groups' tasks to the resources, which so far are the stores.
-func (l *layout) shareOut(settings cluster.Settings) {
-	sum := 0.0
+// shareOut sets the fair shares, and lists the resources of the front.
+func (l *layout) shareOut() {
+	l.resources = slices.DeleteFunc(slices.Clone(l.stores), func(store *resource) bool { return l.narrow && countNeeded(store.groups) == 0 })
+	sum, replicas, groups := 0.0, l.view.Settings.Replicas, float64(max(countNeeded(l.usable), 1))
 	for _, store := range l.resources {
-		sum += store.fair
+		sum += store.weight
 	}
-	for _, store := range l.resources {
-		store.fair *= max(l.total, 1) * float64(settings.Replicas) / sum
+	for _, store := range l.stores {
+		store.fair = store.weight * max(l.total, 1) * float64(replicas) / cmp.Or(sum, 1)
 	}
-	everywhere := len(l.resources) <= settings.Replicas
+	everywhere := len(l.stores) <= replicas
 	for _, g := range l.usable {
 		task := g.task()
-		task.fair = max(l.total, 1) / float64(countNeeded(l.usable))
+		task.fair = max(l.total, 1) / groups
 		if everywhere {
 			task.band = onlyGroupsBand
 		} else {
@@ -174,11 +175,13 @@ func (l *layout) shareOut(settings cluster.Settings) {
 				task.fair = max(task.fair, store.fair/float64(max(countNeeded(store.groups), 1)))
 			}
 		}
-		l.resources = append(l.resources, task)
+		if needed(g) || !l.narrow {
+			l.resources = append(l.resources, task)
+		}
 	}
-	groupSwing := l.planner.unrest.level() * l.total / float64(max(len(l.usable), 1))
+	groupSwing := l.planner.unrest.level() * l.total / groups
 	for _, r := range l.resources {
-		r.chance = 3 * max(math.Sqrt(r.fair/surgeSeconds), groupSwing*math.Sqrt(float64(len(r.groups))))
+		r.chance = 3 * max(math.Sqrt(r.fair/surgeSeconds), groupSwing*math.Sqrt(float64(max(countNeeded(r.groups), 1))))
 	}
 }
 

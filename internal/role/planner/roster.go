@@ -26,6 +26,7 @@ type GroupChange struct {
 // calls it about twice a second, with a view that shows the changes of the last call.
 func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	p.watch(view, now)
+	p.watchFront(view)
 	p.survey(view)
 	p.problems = nil
 	p.watchLag(view)
@@ -183,7 +184,7 @@ func (t *team) inZone(zone string, except *host) int {
 
 // recruit returns the best store to join t in place of leaver, which may be nil. It returns nil if
 // none can join. In order, it prefers a store that is not full, the emptiest zone, the fewest
-// groups, a store with fewer groups than its peers, and the next in turn. Taking turns lays new
+// groups, a store in reserve, a store with fewer groups than its peers, and the next in turn. Taking turns lays new
 // groups out as a ring, in which a store has the same few peers however large the cluster is.
 func (r *roster) recruit(t *team, leaver *host) *host {
 	var best, lastResort *host
@@ -205,7 +206,7 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 		}
 		order := -1
 		if best != nil {
-			order = cmp.Or(oneIf(h.Full)-oneIf(best.Full), crowd-bestCrowd, len(h.teams)-len(best.teams))
+			order = cmp.Or(oneIf(h.Full)-oneIf(best.Full), crowd-bestCrowd, len(h.teams)-len(best.teams), oneIf(best.state.reserve)-oneIf(h.state.reserve))
 		}
 		if order < 0 || order == 0 && h.lags() && !best.lags() {
 			best, bestAt, bestCrowd = h, at, crowd

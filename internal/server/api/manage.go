@@ -130,6 +130,7 @@ type SettingsChange struct {
 	ColdRetention *time.Duration      `json:"cold_retention,omitempty"`
 	ColdURL       *string             `json:"cold_url,omitempty"`
 	Autopilot     *bool               `json:"autopilot,omitempty"`
+	MinFront      *int                `json:"min_front,omitempty"`
 	Fields        *[]string           `json:"fields,omitempty"`      // the whole list, extended
 	FieldKinds    *cluster.FieldKinds `json:"field_kinds,omitempty"` // other fields keep theirs
 	IgnoreTags    *cluster.Names      `json:"ignore_tags,omitempty"`
@@ -150,6 +151,7 @@ func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	s.ColdRetention = *cmp.Or(c.ColdRetention, &s.ColdRetention)
 	s.ColdURL = *cmp.Or(c.ColdURL, &s.ColdURL)
 	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)
+	s.MinFront = *cmp.Or(c.MinFront, &s.MinFront)
 	s.Fields = *cmp.Or(c.Fields, &s.Fields)
 	s.SetKinds(*cmp.Or(c.FieldKinds, new(cluster.FieldKinds)))
 	s.Series = s.Choose(c.IgnoreTags, c.FieldTags, c.Measurements)

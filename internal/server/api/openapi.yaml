@@ -1015,6 +1015,7 @@ components:
         fields: *texts
         meter_tag: *text
         autopilot: *flag
+        min_front: {type: integer, description: The fewest groups that take live points; absent for the default of 16}
         ignore_tags: *texts
         field_tags: *texts
         field_kinds: &kinds {type: object, additionalProperties: *text}
@@ -1029,7 +1030,7 @@ components:
     SettingsChange:
       type: object
       additionalProperties: false
-      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, fields: *texts, field_kinds: *kinds, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag, allow_cold: *flag}
+      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, min_front: {type: integer}, fields: *texts, field_kinds: *kinds, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag, allow_cold: *flag}
     Status:
       type: object
       additionalProperties: false
@@ -1037,6 +1038,7 @@ components:
       properties:
         health: {type: string, enum: [ok, degraded, failing]}
         settled: *flag
+        front: {type: object, description: The groups and stores that take live points, properties: {groups: {type: integer}, all_groups: {type: integer}, stores: *texts}}
         max_age: *duration
         dropping: *dropping
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

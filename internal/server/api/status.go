@@ -20,6 +20,9 @@ func StatusRoutes(current func() (*cluster.Status, error), latest func() *cluste
 			"health": cluster.HealthOf(status.Problems).String(), "problems": status.Problems,
 			"settled": status.Settled, "nodes": status.Nodes, "time": time.Unix(0, view.Clock.Time).UTC(), "max_age": view.Settings.AgeLimit(),
 		}
+		if view.Formed() {
+			answer["front"] = map[string]any{"groups": len(view.Front()), "all_groups": len(view.Groups) - 1, "stores": view.FrontStores()}
+		}
 		if len(view.Settings.Dropping) > 0 {
 			answer["dropping"] = view.Settings.Dropping
 		}

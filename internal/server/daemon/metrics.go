@@ -64,6 +64,12 @@ func nodeMetrics(m metrics, n *node.Node) {
 		return
 	}
 	m.gauge("scheme_version", "The last scheme that this node knows.", int64(view.Timeline.Version()))
+	front, joined := view.Front(), int64(0)
+	for id := range front {
+		joined += count(view.Groups[id].Has(n.Agent.Identity.Name))
+	}
+	m.gauge("front_groups", "Groups that take live points.", int64(len(front)))
+	m.gauge("front_replicas", "How many of those groups this node is in.", joined)
 	m.seconds("lead", "The cluster's lead setting.", view.Settings.Lead)
 	m.seconds("cold_bucket", "The cluster's cold-bucket setting.", view.Settings.ColdBucket)
 	m.seconds("hot_retention", "The cluster's hot-retention setting.", view.Settings.HotRetention)

@@ -53,10 +53,10 @@ func (busyWrite) Release() {}
 func (w busyWrite) Done(result router.Result) { w.done(result) }
 
 func (b *busySite) startLoad() {
-	var starts []string // of one partition of each group
+	var starts []string // of the partitions that get points
 	seen := map[timeline.GroupID]bool{}
 	for _, p := range b.routerHosts[0].node.Agent.View().Timeline.Current() {
-		if !seen[p.Group] {
+		if b.fleet || !seen[p.Group] {
 			seen[p.Group], starts = true, append(starts, cmp.Or(p.Keys.Start, "m00000"))
 		}
 	}
@@ -78,14 +78,20 @@ func (b *busySite) keepSending(starts []string) {
 		senders[i] = busySender{router: i % len(b.routerHosts)}
 	}
 	points, turns := cmp.Or(b.points, len(starts)), make([]int, len(starts))
+	meters := max(busyMeters, 10*points)
+	if b.fleet {
+		meters = points
+	}
 	for n := 0; !b.quiet; n++ {
 		body, group := make([]byte, 0, 80*points), b.Random.IntN(len(starts))
 		for i := range points {
-			if b.scattered {
+			if b.scattered && b.fleet {
+				group = b.Random.IntN(len(starts))
+			} else if b.scattered {
 				group = i % len(starts)
 			}
 			turns[group]++
-			body = appendBusyLine(body, starts[group], turns[group]%max(busyMeters, 10*points), b.Now())
+			body = appendBusyLine(body, starts[group], turns[group]%meters, b.Now())
 		}
 		request := &sentRequest{due: b.Elapsed(), points: points}
 		b.sent = append(b.sent, request)

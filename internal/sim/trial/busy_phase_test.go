@@ -21,6 +21,8 @@ type phase struct {
 	from, to int // in seconds of the census
 	// elections counts the leads that were taken, and gaveWay those that a leader passed on for its own condition.
 	elections, gaveWay int
+	// front is how many groups took live points at its end.
+	front int
 }
 
 // pass lets the rest of the present second go by and then some more, and returns them as a phase.
@@ -29,6 +31,9 @@ func (b *busySite) pass(name string, seconds int) phase {
 	b.Sleep(b.began + time.Duration(p.to)*time.Second + 1 - b.Elapsed())
 	p.elections, p.gaveWay = bytes.Count(b.logged.Bytes(), []byte("msg=leading")), bytes.Count(b.logged.Bytes(), []byte("gives way"))
 	b.logged.Reset()
+	if h := b.routerHosts[0]; h.up() {
+		p.front = len(h.node.Agent.View().Front())
+	}
 	return p
 }
 
@@ -103,8 +108,8 @@ func (p phase) mostPackets(hosts ...*host) (most sim.Tally, where string) {
 
 func (p phase) String() string {
 	var out strings.Builder
-	fmt.Fprintf(&out, "%s, seconds %d to %d: %d elections, %d gave way; %.0f points/s; waits p50 %v p99 %v max %v; %d of %d refused\n",
-		p.name, p.from, p.to, p.elections, p.gaveWay, p.goodput(), p.wait(0.5), p.wait(0.99), p.wait(1), p.refused(), len(p.requests()))
+	fmt.Fprintf(&out, "%s, seconds %d to %d: %d groups, %d elections, %d gave way; %.0f points/s; waits p50 %v p99 %v max %v; %d of %d refused\n",
+		p.name, p.from, p.to, p.front, p.elections, p.gaveWay, p.goodput(), p.wait(0.5), p.wait(0.99), p.wait(1), p.refused(), len(p.requests()))
 	for _, role := range []cluster.Role{cluster.Store, cluster.Router, cluster.Control} {
 		hosts := p.site.with(role)
 		sum, each, peers, busiest := p.sum(hosts...), len(hosts)*(p.to-p.from), 0, 0.0

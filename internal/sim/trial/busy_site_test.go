@@ -24,6 +24,8 @@ type busyPlan struct {
 	points int
 	// scattered gives each request points for every group. Otherwise it has one group's.
 	scattered bool
+	// fleet draws the meters from every partition, and not from one of each group, so that the load can follow changes of scheme.
+	fleet bool
 	// queries counts reads of one meter, for each second.
 	queries float64
 

@@ -80,10 +80,10 @@ func (t *trial) start(f fault, h *host) {
 	})
 }
 
-// prefer picks a host, and more often one that has replicas.
+// prefer picks a host, and more often one that has replicas, or that is in the write front.
 func (t *trial) prefer(hosts []*host) *host {
 	h := pick(t.World, hosts...)
-	if !hasReplicas(h) {
+	if !hasReplicas(h) || t.fronted && !slices.Contains(t.frontStores(), h) {
 		h = pick(t.World, hosts...)
 	}
 	return h

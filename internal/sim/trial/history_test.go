@@ -152,7 +152,11 @@ func (t *trial) nextChange() cluster.ChangeRequest {
 	case draw < 9:
 		change.To = pick(t.World, t.with(cluster.Store)...).Name
 	}
-	return cluster.ChangeRequest{RequestID: fmt.Sprint(t.Rand()), Changes: []cluster.Change{change}}
+	request := cluster.ChangeRequest{RequestID: fmt.Sprint(t.Rand()), Changes: []cluster.Change{change}}
+	if t.fronted { // A held range keeps its group in the front.
+		request.Hold = new(t.Between(0, 10*time.Second))
+	}
+	return request
 }
 
 // change makes a request, and notes its answer for checkChanges.
@@ -180,6 +184,7 @@ func (t *trial) checkChanges() {
 	for _, scheme := range t.history.schemes[1:] {
 		if scheme.RequestID == "" {
 			t.counts["schemes by the autopilot"]++
+			t.countFrontMove(scheme.Reason)
 		} else {
 			t.counts["schemes on request"]++
 		}

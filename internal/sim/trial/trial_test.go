@@ -45,6 +45,9 @@ type trial struct {
 	sluggish    bool
 	moving      bool
 	forgetful   bool
+	fronted     bool
+	// prelude is how long the cluster takes writes before the storm.
+	prelude time.Duration
 	// varied trials send points of many shapes, with any of the first fields fields, and ask more kinds of question.
 	varied bool
 	fields int
@@ -99,6 +102,7 @@ func runTrial(seed uint64, log io.Writer) outcome {
 		t.sluggish = seed >= firstSluggishSeed && seed < firstForgetfulSeed
 		t.forgetful = seed >= firstForgetfulSeed && seed < firstRestfulSeed
 		t.moving = seed >= firstMovingSeed && seed < firstSluggishSeed
+		t.fronted = seed >= firstFrontedSeed && seed < firstMovingSeed
 		t.varied = seed%2 == 0
 		w.MaxBytesSent = maxBytesSent
 		defer func() { result.Fingerprint, result.Counts["MB sent"] = w.Fingerprint(), w.BytesSent/1e6 }()
@@ -137,6 +141,9 @@ func (t *trial) build() {
 	w := t.World
 	controls, stores, zones := pick(w, 3, 3, 3, 5), pick(w, 3, 3, 4, 5, 6), pick(w, 1, 3)
 	shared := t.Chance(0.4)
+	if t.fronted {
+		stores = pick(w, 8, 9, 12)
+	}
 	if t.forgetful && t.Chance(0.4) {
 		// The smallest clusters have few witnesses or none.
 		controls, stores, shared = 3, pick(w, 3, 3, 4), true
@@ -191,20 +198,23 @@ func (t *trial) configure() {
 		// The autopilot ignores a light load, and leaves an operator's partitions alone.
 		t.maxBatch, t.changeEvery = 60, time.Minute
 	}
+	if t.fronted {
+		t.configureFront()
+	}
 	for i := range 40 {
 		t.meters = append(t.meters, fmt.Sprintf("%c/m%02d", 'a'+i/10, i))
 	}
-	t.log.Info("built", "hosts", len(t.hosts), "settings", fmt.Sprintf("%+v", s))
+	t.log.Info("built", "hosts", len(t.hosts), "settings", fmt.Sprintf("%+v", t.settings))
 }
 
 // storm forms the cluster, and runs clients and faults against it. In some runs the faults start first.
 func (t *trial) storm() {
-	early := t.Chance(0.15)
+	early := t.Chance(0.15) && t.prelude == 0
 	if early {
 		t.Go(t.keepStriking)
 	}
 	t.Go(func() {
-		t.Sleep(stormLength)
+		t.Sleep(t.prelude + stormLength)
 		t.calm = true
 		t.calmed.Changed()
 	})
@@ -218,6 +228,9 @@ func (t *trial) storm() {
 		}
 		return nil
 	})
+	if t.fronted {
+		t.playPrelude()
+	}
 	if !early && (!t.restful || t.Chance(0.3)) && (!t.forgetful || t.Chance(0.6)) {
 		t.Go(t.keepStriking)
 	}
