@@ -42,20 +42,34 @@ type Able struct {
 // in: as a third witness beside two, and otherwise alone. A failover may then wait for it, so it does so only while it works. A group with
 // no other witness gets the cold store and its other members while a member is down, and then only a replica that starts needs it.
 func Witnesses(view *cluster.View, able Able) []WitnessChange {
-	return witnessChanges(view, able, true)
+	return witnessChanges(newWitnessPool(view, able), view, able, func(*cluster.Group) bool { return false })
 }
 
 // WitnessesDue returns those of the changes from Witnesses that should be made now.
+//
+// A zone's outage costs every group a witness, and its return would change every list back. Every node fetches each of those changes,
+// just when all are busiest. So in a large cluster a list that still has a quorum is left as it is until the outage has lasted the
+// repair delay, and then changes at the pace of an improvement. Control and a narrow front are few groups, and do not wait.
 func (p *Planner) WitnessesDue(view *cluster.View, able Able, now time.Duration) []WitnessChange {
-	changes := witnessChanges(view, able, now >= p.improveAt)
+	pool, hit := newWitnessPool(view, able), 0
+	for i := range view.Groups {
+		hit += oneIf(pool.lacksOne(&view.Groups[i]))
+	}
+	p.witnessOutage.note(now, hit > maxWitnessChanges)
+	brief := p.witnessOutage.on && !p.witnessOutage.lasted(RepairDelay(&view.Settings))
+	changes := witnessChanges(pool, view, able, func(g *cluster.Group) bool {
+		vital := g.ID == cluster.ControlGroup || p.front.narrow && peek(p.groups, g.ID).inFront.on
+		bearable := pool.works(g) || p.witnessOutage.on && !vital && pool.lacksOne(g)
+		return bearable && (brief || now < p.improveAt)
+	})
 	if len(changes) == maxWitnessChanges {
 		p.improveAt = now + improvementPause
 	}
 	return changes
 }
 
-func witnessChanges(view *cluster.View, able Able, improve bool) (changes []WitnessChange) {
-	pool := witnessPool{duties: map[string]int{}, byName: map[string]*cluster.Node{}, zones: map[string]bool{}, seats: map[string][]*cluster.Group{}}
+func newWitnessPool(view *cluster.View, able Able) *witnessPool {
+	pool := &witnessPool{duties: map[string]int{}, byName: map[string]*cluster.Node{}, zones: map[string]bool{}, seats: map[string][]*cluster.Group{}}
 	for i := range view.Nodes {
 		if n := &view.Nodes[i]; n.Serves() && !n.Retiring && !view.InMaintenance(n) && !able.Failing(n.Name) {
 			pool.nodes, pool.byName[n.Name], pool.zones[n.Zone] = append(pool.nodes, n), n, true
@@ -67,9 +81,13 @@ func witnessChanges(view *cluster.View, able Able, improve bool) (changes []Witn
 			pool.seats[m.Node] = append(pool.seats[m.Node], &view.Groups[i])
 		}
 	}
+	return pool
+}
+
+func witnessChanges(pool *witnessPool, view *cluster.View, able Able, mayWait func(*cluster.Group) bool) (changes []WitnessChange) {
 	for i := 0; i < len(view.Groups) && len(changes) < maxWitnessChanges; i++ {
 		g := &view.Groups[i]
-		if !improve && pool.works(g) || pool.isIdeal(g) {
+		if mayWait(g) || pool.isIdeal(g) {
 			continue
 		}
 		pool.book(g.Witnesses, -1)
@@ -181,6 +199,15 @@ func (p *witnessPool) book(names []string, change int) {
 // works reports whether a group has two witnesses or more, and all of them can serve.
 func (p *witnessPool) works(g *cluster.Group) bool {
 	return len(g.Witnesses) > 1 && !slices.ContainsFunc(g.Witnesses, func(name string) bool { return p.byName[name] == nil || isMember(g, name) })
+}
+
+// lacksOne reports whether a group has a full list of witnesses, of which just one cannot serve. The others are a quorum for any purpose.
+func (p *witnessPool) lacksOne(g *cluster.Group) bool {
+	serving := 0
+	for _, name := range g.Witnesses {
+		serving += oneIf(p.byName[name] != nil && !isMember(g, name))
+	}
+	return len(g.Witnesses) == witnessesPerGroup && serving == witnessesPerGroup-1
 }
 
 // isIdeal reports whether no list could be better than the group's. It spares a large cluster a search for each group.

@@ -115,23 +115,59 @@ func TestWitnessesAreSpreadAndALostZoneIsReplaced(t *testing.T) {
 	}
 }
 
-func TestDeadWitnessesAreReplacedAtOnceAndWorkingOnesSlowly(t *testing.T) {
-	w, p := newWorld(t, 1, 300, "a", "b", "c").form(1), New()
-	settleWitnesses(w.view, "")
-	var now time.Duration
-	settle := func(down bool) time.Duration {
-		for i := range w.view.Nodes {
-			w.view.Nodes[i].Down = down && w.view.Nodes[i].Zone == "b"
-		}
-		began, none := now, Able{Failing: func(string) bool { return false }}
-		for ; len(Witnesses(w.view, none)) > 0 && now < began+time.Minute; now += 500 * time.Millisecond {
-			for _, c := range p.WitnessesDue(w.view, none, now) {
-				w.view.Groups[c.Group].Witnesses = c.Witnesses
-			}
-		}
-		return now - began
+// witnessRig plays control's chore on a cluster of 300 stores in three zones.
+type witnessRig struct {
+	*world
+	now time.Duration
+}
+
+func newWitnessRig(t *testing.T) *witnessRig {
+	r := &witnessRig{world: newWorld(t, 1, 300, "a", "b", "c").form(1)}
+	settleWitnesses(r.view, "")
+	return r
+}
+
+// play takes just some nodes down, and lets a time pass or the lists settle. It returns how long that took, and how many changed.
+func (r *witnessRig) play(limit time.Duration, down func(*cluster.Node) bool) (took time.Duration, changed int) {
+	for i := range r.view.Nodes {
+		r.view.Nodes[i].Down = down(&r.view.Nodes[i])
 	}
-	if lost, back := settle(true), settle(false); lost > 3*time.Second || back < 15*time.Second || back > 25*time.Second {
-		t.Errorf("the lists took %v to settle after a zone's loss, and %v after its return", lost, back)
+	began, none := r.now, Able{Failing: func(string) bool { return false }}
+	for ; len(Witnesses(r.view, none)) > 0 && r.now < began+limit; r.now += 500 * time.Millisecond {
+		for _, c := range r.WitnessesDue(r.view, none, r.now) {
+			r.view.Groups[c.Group].Witnesses, changed = c.Witnesses, changed+1
+		}
+	}
+	return r.now - began, changed
+}
+
+func inZoneB(n *cluster.Node) bool { return n.Zone == "b" }
+func noNode(*cluster.Node) bool    { return false }
+
+func TestAFewDeadWitnessesAreReplacedAtOnce(t *testing.T) {
+	if took, changed := newWitnessRig(t).play(time.Minute, func(n *cluster.Node) bool { return n.Name < storeName(5) }); took > time.Second || changed == 0 {
+		t.Errorf("%d lists took %v to settle", changed, took)
+	}
+}
+
+func TestABriefOutageOfAZoneChangesNoListThatKeepsAQuorum(t *testing.T) {
+	r := newWitnessRig(t)
+	if _, changed := r.play(RepairDelay(&r.view.Settings)-time.Second, inZoneB); changed > 0 {
+		t.Errorf("%d lists changed", changed)
+	}
+	g := &r.view.Groups[1]
+	second := g.Witnesses[slices.IndexFunc(g.Witnesses, func(name string) bool { return !r.view.Node(name).Down })]
+	r.play(500*time.Millisecond, func(n *cluster.Node) bool { return inZoneB(n) || n.Name == second })
+	if slices.ContainsFunc(g.Witnesses, func(name string) bool { return r.view.Node(name).Down }) {
+		t.Errorf("a group that lost a second witness still has %v", g.Witnesses)
+	}
+}
+
+func TestAfterALongOutageOfAZoneListsChangeSlowly(t *testing.T) {
+	r := newWitnessRig(t)
+	lost, _ := r.play(5*time.Minute, inZoneB)
+	back, _ := r.play(5*time.Minute, noNode)
+	if lost -= RepairDelay(&r.view.Settings); lost < 10*time.Second || lost > 25*time.Second || back < 15*time.Second || back > 25*time.Second {
+		t.Errorf("the lists took %v to settle after the repair delay, and %v after the zone's return", lost, back)
 	}
 }
