@@ -45,6 +45,8 @@ type Selector struct {
 	Newest bool
 	// Skip is a hint: these fields will not be read. Their columns keep their length, but may hold anything.
 	Skip FieldSet
+	// Wants is a hint for a range of ids: a cursor may leave out any rows of the meters that it refuses. Any task may call it.
+	Wants func(meter []byte) bool
 	// During is a hint: if it is not empty, the chosen meters have no points outside these spans, which are in order.
 	During []Span
 	// Stopped, if set, fails once the rows are no longer wanted. A cursor that can work for long between two pieces
@@ -88,6 +90,20 @@ func (s *Selector) CutSteps(cuts []int64) {
 		}
 		return start, end
 	}
+}
+
+// A Skipper applies a Selector's Wants to the meters that one cursor comes to.
+type Skipper struct{ skipped int }
+
+// Skips reports whether the cursor should pass a meter without decoding it. Now and then it lets one through, since the cursor's
+// reader can pause and stop only between two pieces.
+func (s *Skipper) Skips(sel *Selector, meter []byte) bool {
+	const mostSkipped = 2048
+	if sel.Wants == nil || sel.Wants(meter) {
+		return false
+	}
+	s.skipped++
+	return s.skipped%mostSkipped != 0
 }
 
 // Milestone is the time of a piece that has no row.

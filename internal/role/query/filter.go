@@ -1,9 +1,9 @@
 package query
 
 import (
-	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"unsafe"
 
 	promlabels "github.com/prometheus/prometheus/model/labels"
@@ -35,14 +35,16 @@ func (t *textTest) compile() (err error) {
 	return err
 }
 
+// asString shares the memory of a text, since a copy of each id of a fleet would cost more than its test. Nothing may keep it.
+func asString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
+
 func (t *textTest) passes(text []byte) (passes bool) {
-	// Nothing keeps the string, and a copy of each id of a fleet would cost more than its test.
-	shared := unsafe.String(unsafe.SliceData(text), len(text))
+	shared := asString(text)
 	switch t.form {
 	case plan.Pattern:
 		passes = t.pattern.MatchString(shared)
 	case plan.Substring:
-		passes = bytes.Contains(text, []byte(t.texts[0]))
+		passes = strings.Contains(shared, t.texts[0])
 	default:
 		_, passes = slices.BinarySearch(t.texts, shared)
 	}
@@ -53,13 +55,15 @@ func (s *survey) testsPlace(place int) bool {
 	return slices.ContainsFunc(s.tests, func(t textTest) bool { return t.place == place })
 }
 
+func (s *survey) testsIDs() bool { return s != nil && (s.contains != "" || s.testsPlace(placeOfID)) }
+
 func (s *survey) choosesID(meter []byte) bool {
 	for i := range s.tests {
 		if t := &s.tests[i]; t.place == placeOfID && !t.passes(meter) {
 			return false
 		}
 	}
-	return s.contains == "" || bytes.Contains(meter, []byte(s.contains))
+	return s.contains == "" || strings.Contains(asString(meter), s.contains)
 }
 
 func (s *survey) choosesLabels(row *labels.Row) bool {

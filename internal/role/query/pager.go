@@ -266,6 +266,9 @@ func (p *pager) openHot(sel point.Selector) error {
 	if sel.From = max(sel.From, p.src.ColdBelow()); sel.From < sel.To {
 		// A wait for the disk would otherwise hold a core, and count against the queries' share of the time.
 		sel.Wait = p.await
+		if s := p.req.survey; s.testsIDs() && len(sel.Meters) == 0 {
+			sel.Wants = s.choosesID
+		}
 		if p.req.op == opSumByMeter && len(sel.Meters) != 1 {
 			p.tiers.hot.source = p.tiers.integers(p.src.ScanColumns(sel), sel.Fields)
 		} else {

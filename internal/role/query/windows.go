@@ -2,7 +2,6 @@ package query
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -96,7 +95,7 @@ func (p *parser) float() float64 {
 }
 
 func (w *windowing) append(dst []byte) []byte {
-	dst = appendInts(dst, w.First, int64(w.Count), int64(w.Step), int64(w.Reach), int64(w.Function), int64(w.Across.Kind), int64(w.groupLabels))
+	dst = appendInts(dst, w.First, int64(w.Count), int64(w.Step), int64(w.Reach), int64(w.Function), int64(w.Across.Kind), int64(w.groupLabels), int64(w.Best))
 	dst = appendInts(dst, int64(len(w.Then)))
 	for _, o := range w.Then {
 		dst = appendFloat(appendInts(dst, int64(o.Operator), flag(o.Swapped, 1), flag(o.Flag, 1)), o.Constant)
@@ -108,6 +107,7 @@ func (p *parser) windowing() *windowing {
 	w := new(windowing)
 	w.First, w.Count, w.Step, w.Reach = p.Int(), int(p.Int()), time.Duration(p.Int()), time.Duration(p.Int())
 	w.Function, w.Across.Kind, w.groupLabels = plan.Function(p.Int()), plan.AggregateKind(p.Int()), int(p.Int())
+	w.Best = int(p.Int())
 	for range p.count() {
 		w.Then = append(w.Then, plan.Operation{Operator: plan.Operator(p.Int()), Swapped: p.Int() != 0, Flag: p.Int() != 0, Constant: p.float()})
 	}
@@ -135,12 +135,16 @@ type evaluator struct {
 	samples      []windows.Sample
 	// note has the samples of the meter in hand, in a report by meter.
 	note []byte
+	// leaders is set if only the best samples are wanted.
+	leaders *windows.Leaders
 }
 
 func newEvaluator(s *survey) *evaluator {
 	e := &evaluator{windowing: s.windowing}
 	if !s.byMeter {
 		e.cells = newGrid[sampleCell](point.Span{To: int64(e.Count)}, &windowNumbers, sampleCellBytes)
+	} else if e.Best != 0 {
+		e.leaders = windows.NewLeaders(e.Best, e.Count)
 	}
 	return e
 }
@@ -193,6 +197,9 @@ func (e *evaluator) evaluateSeries(stays []stay) (err error) {
 
 // keep takes the samples of one series.
 func (e *evaluator) keep(meter, key []byte) {
+	if e.leaders != nil {
+		e.samples = slices.DeleteFunc(e.samples, e.leaders.Outdo)
+	}
 	switch {
 	case len(e.samples) == 0:
 	case e.cells == nil:
@@ -225,17 +232,13 @@ func firstValues(key []byte, labels int) []byte {
 // windowBooks is a router's state while it gathers a report of windows.
 type windowBooks struct {
 	*evaluator
-	// stays and loose are what the groups have sent of the meter in hand, if it lay in several.
+	// stays and parts are what the groups have sent of the meter in hand, if it lay in several. The parts lie in the room.
 	stays []stay
-	loose []loosePoint
+	parts []windows.Series
+	room  windows.Series
 	// unread is what is left of the samples of the meter in hand, and out has those of one series.
 	unread parser
 	out    Rows
-}
-
-type loosePoint struct {
-	time  int64
-	value point.Value
 }
 
 // gatherWindows prepares the answer for a report of windows.
@@ -249,7 +252,7 @@ func (a *Answer) gatherWindows(s *survey) {
 }
 
 func (b *windowBooks) memory() int {
-	bytes := cap(b.loose) * 2 * windowPointBytes
+	bytes := cap(b.room.Times) * 2 * windowPointBytes
 	if b.cells != nil {
 		bytes += b.cells.memory
 	}
@@ -277,14 +280,11 @@ func (b *windowBooks) addNote(kind byte, note *parser) error {
 	for range note.count() {
 		b.stays = append(b.stays, stay{Span: point.Span{From: note.Int(), To: note.Int()}, key: note.text()})
 	}
-	for t := int64(0); len(note.Rest) > 0 && len(b.loose) <= maxWindowPoints; {
-		t += note.Int()
-		b.loose = append(b.loose, loosePoint{t, note.value()})
-	}
+	b.parts = append(b.parts, windows.Read(&note.Reader, &b.room))
 	switch {
 	case note.Bad || kind != noteOfPoints:
 		return errMalformed
-	case len(b.loose) > maxWindowPoints:
+	case len(b.room.Times) > maxWindowPoints:
 		return errManyPoints
 	}
 	return nil
@@ -292,16 +292,13 @@ func (b *windowBooks) addNote(kind byte, note *parser) error {
 
 // endMeter evaluates a meter of which the groups have sent points.
 func (b *windowBooks) endMeter(meter []byte) error {
-	if b.out.Meter = meter; len(b.loose) == 0 {
+	if b.out.Meter = meter; len(b.parts) == 0 {
 		return nil
 	}
-	slices.SortFunc(b.loose, func(x, y loosePoint) int { return cmp.Compare(x.time, y.time) })
-	b.points.Reset()
-	for _, p := range b.loose {
-		b.points.AddPoint(p.time, p.value)
-	}
+	b.points.Merge(b.parts)
+	b.room.Reset()
 	err := b.evaluate(meter, b.stays)
-	b.loose, b.unread.Rest = b.loose[:0], b.note
+	b.parts, b.unread.Rest = b.parts[:0], b.note
 	return err
 }
 

@@ -144,10 +144,7 @@ func (w *windowsPage) notePoints() []byte {
 	for _, stay := range w.roll.stays {
 		note = appendText(appendInts(note, stay.From, stay.To), stay.key)
 	}
-	previous := int64(0)
-	for i, t := range w.points.Times {
-		note, previous = appendValue(appendInts(note, t-previous), w.points.Values.At(i)), t
-	}
+	note = w.points.Append(note)
 	w.note = note[:0]
 	return note
 }

@@ -82,7 +82,12 @@ func appendPromRange(dst []byte, s *prom.Series) []byte {
 }
 
 func appendPromSample(dst []byte, millis int64, value float64) []byte {
-	dst = append(appendValue(append(dst, '['), point.FromFloat(float64(millis)/1000), ""), `,"`...)
+	if dst = append(dst, '['); millis%1000 == 0 {
+		dst = appendCount(dst, millis/1000)
+	} else {
+		dst = appendValue(dst, point.FromFloat(float64(millis)/1000), "")
+	}
+	dst = append(dst, `,"`...)
 	if value == 0 || math.IsNaN(value) || math.IsInf(value, 0) {
 		dst = strconv.AppendFloat(dst, value, 'f', -1, 64)
 	} else {

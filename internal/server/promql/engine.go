@@ -75,6 +75,8 @@ type Request struct {
 
 	bulk, cold bool // it has a turn for reading so
 	naming     naming
+	// parsed has the expression until an evaluation takes it, which may change it.
+	parsed *parser.Expr
 }
 
 var errCold = errors.New("the query reads cold time")
@@ -119,8 +121,18 @@ func (e *Engine) checkExpr(ctx context.Context, r *Request) (warnings []string, 
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
+	r.parsed = &expr
 	r.naming, warnings, err = e.name(namesIn(expr))
 	return warnings, err
+}
+
+// parse returns a tree of the request's expression that the caller may change.
+func (e *Engine) parse(r Request) (expr parser.Expr, _ error) {
+	if r.parsed == nil || *r.parsed == nil {
+		return e.plain.ParseExpr(r.Expr)
+	}
+	expr, *r.parsed = *r.parsed, nil
+	return expr, nil
 }
 
 // takeTurns waits for a query's turns, and returns what ends them. No query waits for a cold turn with another in hand.

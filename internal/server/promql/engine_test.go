@@ -322,6 +322,9 @@ func TestMatchersBecomeLookUps(t *testing.T) {
 	}
 	for pattern, want := range map[string][]point.Selector{
 		`(b|a\.1|a\.2)`:                     {{Meters: []string{"a.1", "a.2", "b"}}},
+		`a\\b|\(c\)||d-e`:                   {{Meters: []string{"(c)", `a\b`, "d-e"}}},
+		`(a)|(b)`:                           {{Meters: []string{"a", "b"}}},
+		`(a\)|b\d)`:                         {{Meters: strings.Fields("a) b0 b1 b2 b3 b4 b5 b6 b7 b8 b9")}},
 		`^f[12]/x?$`:                        {{Meters: []string{"f1/", "f1/x", "f2/", "f2/x"}}},
 		"(" + strings.Join(many, "|") + ")": {{Meters: many}},
 		`north/.*|south/\d+|north/1`:        prefixes("north/", "south/"),

@@ -77,6 +77,9 @@ func patternSize(quoted string) int {
 		return len(quoted)
 	}
 	text, _ := strutil.Unquote(quoted)
+	if !strings.Contains(text, "{") { // Only a counted repeat makes it longer.
+		return len(text)
+	}
 	pattern, err := syntax.Parse(text, syntax.Perl)
 	if err != nil {
 		return len(text)

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"regexp"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -52,12 +54,18 @@ func (e *Engine) choose(n naming, matchers []*labels.Matcher) choice {
 	return c
 }
 
+// substringPattern matches a pattern that only looks for a plain text.
+var substringPattern = regexp.MustCompile(`^\.\*([\w/:, -]+)\.\*$`)
+
 // testOf prefers a list of values to a pattern, since stores can search their labels for those.
 func testOf(label string, m *labels.Matcher) plan.Test {
 	test := plan.Is(label, m.Value)
 	if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
 		if test = plan.Is(label, m.SetMatches()...); len(test.Texts) == 0 {
 			test = plan.Matches(label, m.Value)
+		}
+		if inner := substringPattern.FindStringSubmatch(m.Value); inner != nil {
+			test = plan.Test{Label: label, Form: plan.Substring, Texts: inner[1:]}
 		}
 	}
 	test.Not = m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp
@@ -87,8 +95,8 @@ func choose(fields []string, n naming, matchers []*labels.Matcher) choice {
 			c.labelled = append(c.labelled, m)
 		case n.isMeter(m.Name):
 			c.filters = append(c.filters, m)
-			if breadth(stemsOfMatcher(m)) < breadth(stems) {
-				stems = stemsOfMatcher(m)
+			if own := stemsOfMatcher(m); breadth(own) < breadth(stems) {
+				stems = own
 			}
 		default:
 			if !m.Matches("") {
@@ -180,11 +188,38 @@ func stemsOfMatcher(m *labels.Matcher) []stem {
 		return []stem{{text: m.Value}}
 	}
 	if m.Type == labels.MatchRegexp {
+		if stems := stemsOfList(m.Value); stems != nil {
+			return stems
+		}
 		if pattern, err := syntax.Parse(m.Value, syntax.Perl|syntax.DotNL); err == nil {
 			return stemsOf(pattern)
 		}
 	}
 	return anything
+}
+
+// stemsOfList reads a pattern that only lists some texts, as Grafana writes it, and returns nil for any other. Parsing one of 500
+// ids would cost more than reading those meters.
+func stemsOfList(pattern string) (stems []stem) {
+	const signs = `\.+*?()|[]{}^$`
+	if strings.HasPrefix(pattern, "(") && strings.HasSuffix(pattern, ")") {
+		pattern = pattern[1 : len(pattern)-1]
+	}
+	var text []byte
+	for i := 0; i <= len(pattern); i++ {
+		switch {
+		case i == len(pattern) || pattern[i] == '|':
+			stems, text = append(stems, stem{text: string(text)}), text[:0]
+		case pattern[i] == '\\' && i+1 < len(pattern) && strings.IndexByte(signs+"-/", pattern[i+1]) >= 0:
+			i++
+			text = append(text, pattern[i])
+		case strings.IndexByte(signs, pattern[i]) >= 0 || len(stems) == maxStems:
+			return nil
+		default:
+			text = append(text, pattern[i])
+		}
+	}
+	return stems
 }
 
 // stemsOf returns stems that cover every text that the pattern matches whole.

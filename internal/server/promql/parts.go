@@ -76,6 +76,14 @@ func topOf(node *parser.AggregateExpr) *top {
 	return nil
 }
 
+// signedCount is as the Best of a plan.Windows.
+func (t *top) signedCount() int {
+	if t.lowest {
+		return -t.count
+	}
+	return t.count
+}
+
 // ranking keeps a part's top values, for each group and step.
 type ranking struct {
 	top

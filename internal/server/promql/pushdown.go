@@ -69,7 +69,7 @@ func (p *pusher) choiceOf(s *parser.VectorSelector) choice {
 
 // evaluateOnStores fails with errNotPushed if it has not used the result.
 func (e *Engine) evaluateOnStores(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
-	expr, err := e.plain.ParseExpr(r.Expr)
+	expr, err := e.parse(r)
 	if err != nil || !e.pushesDown || e.reader.View().Format < cluster.FormatPlans || namesAPart(expr) {
 		return errNotPushed
 	}
@@ -99,6 +99,9 @@ func (p *pusher) cut(expr parser.Expr, reduced bool) parser.Expr {
 	if node, ok := unwrapped(expr).(*parser.AggregateExpr); ok {
 		top := topOf(node)
 		if found := p.recognize(node.Expr); top != nil && found != nil && !p.hasPool(node.Expr) {
+			if found.folding == nil && top.keepsNone() {
+				found.windows.Best = top.signedCount()
+			}
 			node.Expr = addPart(&p.parts, part{pushed: found, top: top})
 		} else {
 			node.Expr = p.cut(node.Expr, foldingOf(node) != nil)

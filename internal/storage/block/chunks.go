@@ -20,7 +20,8 @@ type chunkScan struct {
 	// whole is set if the scan wants every meter of the page, and would pass no chunk for a later one.
 	whole bool
 	// barren counts the rounds of reads since the last row.
-	barren int
+	barren  int
+	skipper point.Skipper
 }
 
 func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
@@ -54,9 +55,11 @@ func (s *chunkScan) next() (*record, error) {
 		case !s.parser.advance():
 			return nil, s.damaged(errMalformed)
 		case s.whole && s.parser.key.time < s.sel.To:
-			return &s.parser.record, nil
+			if !s.skipper.Skips(&s.sel, s.parser.key.meter) {
+				return &s.parser.record, nil
+			}
 		case !s.inside && s.limit.above(&s.parser):
-		case s.wants() && (s.parser.key.time < s.sel.To && !s.superseded() || s.idle()):
+		case s.wants() && (s.parser.key.time < s.sel.To && !s.superseded() && !s.skipper.Skips(&s.sel, s.parser.key.meter) || s.idle()):
 			return &s.parser.record, nil
 		}
 	}

@@ -17,7 +17,7 @@ func (s *Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 	sel = s.withFields(sel)
 	sel.From = max(sel.From, v.Catalog.Below)
 	// An annex's row is the whole point. Of rows with one timestamp, a merge gives that of its first cursor first.
-	cursors := []point.Cursor[block.Columns]{block.ColumnsOf(s.annexes.Join(sel, nil, block.Merge[point.Series]))}
+	cursors := []point.Cursor[block.Columns]{block.ColumnsWithout(s.annexes.Join(sel, nil, block.Merge[point.Series]), sel.Skip)}
 	for _, b := range v.Closed {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			cursors = append(cursors, block.AsColumns(b.Reader).Scan(sel))
@@ -25,7 +25,7 @@ func (s *Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 	}
 	if open := sel; sel.To > max(v.Sealed, sel.From) {
 		open.Milestones = false
-		cursors = append(cursors, block.ColumnsOf(s.open.Scan(open)))
+		cursors = append(cursors, s.open.ScanColumnsApart(open)...)
 	}
 	return hideErased(s, &withoutRepeats{Cursor: block.Merge(cursors...)}, sel, s.annexes, block.ColumnsOf)
 }

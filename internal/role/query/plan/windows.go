@@ -23,6 +23,9 @@ type Windows struct {
 	Then []Operation
 	// Across joins the samples of a group.
 	Across Aggregate
+	// Best, unless it is 0, lets an answer by meter leave out each sample that so many earlier series of its window equal or beat.
+	// A negative one counts the lowest as the best.
+	Best int
 }
 
 func (Windows) reduce() {}

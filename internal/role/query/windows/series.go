@@ -8,8 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"encoding/binary"
+
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -32,28 +35,47 @@ func (s *Series) Add(times []int64, values column.Scaled) {
 	if len(s.Times) == 0 {
 		s.Values.Scale = values.Scale
 	}
+	if s.Values.Scale != values.Scale && s.addScaled(times, values) {
+		return
+	}
 	if s.Values.Scale == values.Scale && (values.Scale != column.AsValues || !slices.Contains(values.Values(), point.Missing)) {
 		s.Times, s.Values.Integers = append(s.Times, times...), append(s.Values.Integers, values.Integers...)
 		return
 	}
-	for i := range s.Times {
-		if s.Values.Scale == column.AsValues {
-			break
-		}
+	for i := 0; i < len(s.Times) && s.Values.Scale != column.AsValues; i++ {
 		s.Values.Integers[i] = int64(s.Values.At(i))
 	}
 	s.Values.Scale = column.AsValues
 	for i, t := range times {
 		if v := values.At(i); v != point.Missing {
-			s.AddPoint(t, v)
+			s.Times, s.Values.Integers = append(s.Times, t), append(s.Values.Integers, int64(v))
 		}
 	}
 }
 
-// AddPoint appends a later point to a series that is empty, or has got all its points in this way.
-func (s *Series) AddPoint(t int64, v point.Value) {
-	s.Values.Scale = column.AsValues
-	s.Times, s.Values.Integers = append(s.Times, t), append(s.Values.Integers, int64(v))
+// addScaled is Add for decimals whose scale differs from that of the series, as it does where all of a few values end in 0. It
+// reports false, and changes nothing, unless both fit the larger scale.
+func (s *Series) addScaled(times []int64, values column.Scaled) bool {
+	if s.Values.Scale == column.AsValues || values.Scale == column.AsValues {
+		return false
+	}
+	own, scale := len(s.Times), max(s.Values.Scale, values.Scale)
+	ownUnit, addedUnit := point.Pow10[scale-s.Values.Scale], point.Pow10[scale-values.Scale]
+	fits := func(integers []int64, unit int64) bool {
+		limit := point.MantissaLimit / unit
+		return unit == 1 || !slices.ContainsFunc(integers, func(n int64) bool { return n >= limit || n <= -limit })
+	}
+	if !fits(s.Values.Integers, ownUnit) || !fits(values.Integers, addedUnit) {
+		return false
+	}
+	for i := 0; i < own && ownUnit > 1; i++ {
+		s.Values.Integers[i] *= ownUnit
+	}
+	s.Times, s.Values.Scale = append(s.Times, times...), scale
+	for _, n := range values.Integers {
+		s.Values.Integers = append(s.Values.Integers, n*addedUnit)
+	}
+	return true
 }
 
 // AddWithin appends the points that another series has in a span.
@@ -61,6 +83,56 @@ func (s *Series) AddWithin(other *Series, span point.Span) {
 	from, _ := slices.BinarySearch(other.Times, span.From)
 	to, _ := slices.BinarySearch(other.Times, span.To)
 	s.Add(other.Times[from:to], column.Scaled{Integers: other.Values.Integers[from:to], Scale: other.Values.Scale})
+}
+
+// Merge makes s the points of some series, no two of which have the same time. It uses those up.
+func (s *Series) Merge(parts []Series) {
+	for s.Reset(); len(parts) > 0; {
+		first, until := 0, int64(math.MaxInt64)
+		for i := 1; i < len(parts); i++ {
+			if parts[i].Times[0] < parts[first].Times[0] {
+				first, until = i, parts[first].Times[0]
+			} else {
+				until = min(until, parts[i].Times[0])
+			}
+		}
+		part := &parts[first]
+		n, _ := slices.BinarySearch(part.Times, until)
+		n = max(n, 1)
+		s.Add(part.Times[:n], column.Scaled{Integers: part.Values.Integers[:n], Scale: part.Values.Scale})
+		if part.Times, part.Values.Integers = part.Times[n:], part.Values.Integers[n:]; len(part.Times) == 0 {
+			parts = slices.Delete(parts, first, first+1)
+		}
+	}
+}
+
+// Append encodes a series that is not empty. Each time is given by how its gap differs from the one before, and each integer by its step.
+func (s *Series) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(s.Values.Scale)), uint64(len(s.Times)))
+	var last, gap, integer int64
+	for i, t := range s.Times {
+		dst = binary.AppendVarint(binary.AppendVarint(dst, t-last-gap), s.Values.Integers[i]-integer)
+		last, gap, integer = t, t-last, s.Values.Integers[i]
+	}
+	return dst
+}
+
+// Read returns what Append encoded, in the memory that follows the room's points. It adds to those.
+func Read(r *varint.Reader, room *Series) Series {
+	scale, count, first := int(r.Int()), r.Below(len(r.Rest)), len(room.Times)
+	if count == 0 || scale != column.AsValues && (scale < 0 || scale > point.MaxScale) {
+		r.Fail()
+	}
+	var last, gap, integer int64
+	for ; count > 0 && !r.Bad; count-- {
+		gap += r.Int()
+		last, integer = last+gap, integer+r.Int()
+		room.Times, room.Values.Integers = append(room.Times, last), append(room.Values.Integers, integer)
+		if _, places, isDecimal := point.Value(integer).Decimal(); gap < 0 || last < 0 || scale == column.AsValues && isDecimal && places > point.MaxScale {
+			r.Fail()
+		}
+	}
+	return Series{room.Times[first:], column.Scaled{Integers: room.Values.Integers[first:], Scale: scale}}
 }
 
 // Sample is what one window came to.

@@ -17,9 +17,24 @@ func (s Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 	return &heldCursor[block.Columns]{&columnsCursor{cursor: newCursor(s, sel)}, s.version}
 }
 
+// ScanColumnsApart returns cursors whose merge has the points of Scan, as a block would give them. Of a point that two have, the first
+// has the whole row. They are valid only until Release.
+func (s Snapshot) ScanColumnsApart(sel point.Selector) []point.Cursor[block.Columns] {
+	sel = s.complete(sel)
+	cursors := []point.Cursor[block.Columns]{&columnsCursor{cursor: newCursor(s, sel), skip: sel.Skip | ^point.FirstFields(sel.Fields), reduces: true}}
+	for _, b := range s.version.blocks {
+		if b.overlaps(sel.From, sel.To) {
+			cursors = append(cursors, block.AsColumns(b.Reader).Scan(sel))
+		}
+	}
+	return cursors
+}
+
 type columnsCursor struct {
 	*cursor
-	piece block.Columns
+	skip    point.FieldSet
+	reduces bool
+	piece   block.Columns
 }
 
 func (c *columnsCursor) Next() (*block.Columns, error) {
@@ -27,16 +42,19 @@ func (c *columnsCursor) Next() (*block.Columns, error) {
 	if !more {
 		return nil, c.err
 	}
-	p := &c.piece
-	p.Meter, p.Partition, p.Times, p.Fields, p.Columns = c.meter, s.Partition, s.Times(p.Times), s.Fields, column.Resized(p.Columns, s.Fields.Len())
+	p, fields := &c.piece, s.Fields&^c.skip
+	p.Meter, p.Partition, p.Times, p.Fields, p.Columns = c.meter, s.Partition, s.Times(p.Times), fields, column.Resized(p.Columns, fields.Len())
 	columns := p.Columns
-	for field := range s.Fields.All() {
+	for field := range fields.All() {
 		own, scaled := &columns[0], false
 		own.Integers, columns = column.Resized(own.Integers, len(p.Times)), columns[1:]
 		if own.Scale, scaled = s.Integers(own.Integers, field); !scaled {
 			own.Scale = column.AsValues
 			s.Values(own.Values(), field)
 		}
+	}
+	if c.reduces {
+		p.Reduce()
 	}
 	return p, nil
 }

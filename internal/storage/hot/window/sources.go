@@ -161,6 +161,7 @@ type memtableSource struct {
 	walk     *meters.Walk
 	numbers  []uint32
 	ids      [][]byte
+	skipper  point.Skipper
 }
 
 func (s *memtableSource) id(meter int) ([]byte, error) { return s.ids[meter], nil }
@@ -171,9 +172,22 @@ func (s *memtableSource) next() (*word.Batch, []int, error) {
 		return nil, nil, nil
 	}
 	sel := &s.cursor.sel
+	if s.ids = s.view.IDs(s.ids, s.numbers); sel.Wants != nil {
+		s.dropUnwanted()
+	}
 	s.batch.Reset()
 	s.cursor.window.readLocked(func() { s.busy = s.memtable.read(&s.batch, s.numbers, s.busy[:0]) })
 	s.batch.Arrange(len(s.numbers), sel.From, sel.To)
-	s.ids = s.view.IDs(s.ids, s.numbers)
 	return &s.batch, s.busy, nil
+}
+
+func (s *memtableSource) dropUnwanted() {
+	kept := 0
+	for i, id := range s.ids[:len(s.numbers)] {
+		if !s.skipper.Skips(&s.cursor.sel, id) {
+			s.numbers[kept], s.ids[kept] = s.numbers[i], id
+			kept++
+		}
+	}
+	s.numbers = s.numbers[:kept]
 }

@@ -31,6 +31,9 @@ type Scan struct {
 	width     int     // how many meters the next batch is to have
 	newest    []int64 // by meter: the time that a row must exceed to be its newest
 	scratch   scratch
+	// scout reads the ids that follow the Batch, if the selector wants only some.
+	scout   rosterCursor
+	skipper point.Skipper
 }
 
 // Start begins a Scan of the selector's Keys and times, and its first reads. There must be at least one run, and the oldest come first.
@@ -52,6 +55,7 @@ func (s *Scan) Stop() {
 		s.cursors[i].forget()
 	}
 	s.runs, s.sel, s.cursors, s.roster.roster, s.roster.pages.file = nil, point.Selector{}, s.cursors[:0], nil, nil
+	s.scout.roster, s.scout.pages.file = nil, nil
 }
 
 // ID returns the id of one of the Batch's meters, which is valid until the next call. It is quickest in rising order.
@@ -62,10 +66,15 @@ func (s *Scan) ID(meter int) ([]byte, error) {
 // Next reads the next batch, and reports whether there was one.
 func (s *Scan) Next() (bool, error) {
 	s.Reset()
-	if s.high >= s.end {
+	s.low, s.high = s.high, min(s.high+uint32(s.width), s.end)
+	if s.sel.Wants != nil {
+		if err := s.seekWanted(); err != nil {
+			return false, err
+		}
+	}
+	if s.low >= s.end {
 		return false, nil
 	}
-	s.low, s.high = s.high, min(s.high+uint32(s.width), s.end)
 	for _, r := range s.runs {
 		if page := r.pageOf(s.low) + batchPages; page < r.pages() {
 			s.high = min(s.high, r.firstRanks[page])
@@ -93,6 +102,28 @@ func (s *Scan) Next() (bool, error) {
 	s.width = min(batchWords*meters/max(len(s.Words), 1)+1, batchMeters)
 	s.Arrange(meters, s.sel.From, s.sel.To)
 	return true, nil
+}
+
+// seekWanted moves the batch on to the next wanted meter, and ends it where a few in a row are not wanted.
+func (s *Scan) seekWanted() error {
+	const longestGap = 8
+	found := false
+	for rank := s.low; rank < s.end && (!found || rank < s.high+longestGap && rank < s.low+uint32(s.width)); rank++ {
+		id, err := s.scout.at(s.runs[0].Roster, rank)
+		if err != nil {
+			return err
+		}
+		if s.skipper.Skips(&s.sel, id) {
+			continue
+		}
+		if s.high = rank + 1; !found {
+			s.low, found = rank, true
+		}
+	}
+	if !found {
+		s.low, s.high = s.end, s.end
+	}
+	return nil
 }
 
 // read appends a run's rows of the batch's meters.
