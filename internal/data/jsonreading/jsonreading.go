@@ -7,12 +7,13 @@ package jsonreading
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/veltra-grid/wattshed/internal/data/lineproto"
 )
 
 // The causes for which a reading is refused before it becomes a line.
@@ -24,6 +25,7 @@ var (
 	errTime     = errors.New(`"time" must be a number of whole nanoseconds after 1970, counted in the unit of precision, or an RFC 3339 string`)
 	errName     = errors.New("a field's name must be UTF-8 with no line break, and cannot be empty or end in a backslash")
 	errValue    = errors.New("a value must be a number, or null for none")
+	errLong     = fmt.Errorf("the reading is longer than %d bytes", lineproto.MaxLineLen)
 	errNoValue  = errors.New("the reading has no value")
 )
 
@@ -40,7 +42,7 @@ type Converter struct {
 	decoder jsontext.Decoder
 	// These are the parts of the present reading, as a line has them.
 	meter, stamp, fields []byte
-	name, text           []byte
+	text                 []byte
 }
 
 // Append appends one line for each reading of the text. One that cannot be a line gets an empty line, and is passed to refuse with its
@@ -58,6 +60,7 @@ func (c *Converter) Append(dst, text []byte, refuse func(reading int, cause erro
 		dst = append(dst, '\n')
 		return err
 	})
+	c.decoder.Reset(c.sourceOf(nil)) // which lets go of the text
 	return dst, err
 }
 
@@ -113,20 +116,21 @@ func (c *Converter) each(text io.Reader, consume func() error) (err error) {
 
 // read takes in one reading. It returns the first cause to refuse that, and any fault in the JSON itself.
 func (c *Converter) read() (cause, err error) {
-	if c.decoder.PeekKind() != '{' {
-		return errNoObject, c.decoder.SkipValue()
+	reading, err := c.decoder.ReadValue()
+	if err != nil || reading[0] != '{' {
+		return errNoObject, err
 	}
 	c.meter, c.stamp, c.fields = c.meter[:0], c.stamp[:0], c.fields[:0]
-	_, err = c.decoder.ReadToken()
-	for err == nil && c.decoder.PeekKind() != '}' {
-		var flaw error
-		flaw, err = c.readMember()
-		cause = cmp.Or(cause, flaw)
+	for name, value, rest := nextMember(reading); name != nil; name, value, rest = nextMember(rest) {
+		// No line could hold more, and the buffers stay small.
+		if len(name)+len(c.fields) > lineproto.MaxLineLen || len(value) > lineproto.MaxLineLen {
+			return errLong, nil
+		}
+		if cause = c.takeMember(name, value); cause != nil {
+			return cause, nil
+		}
 	}
-	if err == nil {
-		_, err = c.decoder.ReadToken()
-	}
-	return cmp.Or(cause, c.lack()), err
+	return c.lack(), nil
 }
 
 func (c *Converter) lack() error {
@@ -141,54 +145,49 @@ func (c *Converter) lack() error {
 	return nil
 }
 
-func (c *Converter) readMember() (cause, _ error) {
-	quoted, err := c.decoder.ReadValue()
-	if err != nil {
-		return nil, err
+func (c *Converter) takeMember(quoted, value jsontext.Value) error {
+	name, sound := []byte(quoted[1:len(quoted)-1]), true
+	plain := isPlain(name)
+	if !plain {
+		name, sound = c.unquote(quoted)
 	}
-	var badName error
-	c.name, badName = jsontext.AppendUnquote(c.name[:0], quoted)
-	value, err := c.decoder.ReadValue()
-	switch {
-	case err != nil:
-		return nil, err
-	case badName != nil:
-		return errName, nil
-	case string(c.name) == "meter":
-		return c.setMeter(value), nil
-	case string(c.name) == "time":
-		return c.setTime(value), nil
-	}
-	return c.addField(value), nil
-}
-
-func (c *Converter) setMeter(value jsontext.Value) (err error) {
-	id := []byte(value)
 	switch kind := value.Kind(); {
-	case len(c.meter) > 0, kind != '"' && kind != '0':
-		return errMeter
-	case kind == '"':
-		c.text, err = jsontext.AppendUnquote(c.text[:0], value)
-		id = c.text
-	}
-	if err != nil || !fitsALine(id) {
-		return errID
-	}
-	c.meter = appendEscaped(c.meter, id)
-	return nil
-}
-
-func (c *Converter) addField(value jsontext.Value) error {
-	switch kind := value.Kind(); {
+	case !sound:
+		return errName
+	case string(name) == "meter":
+		return c.setMeter(value)
+	case string(name) == "time":
+		return c.setTime(value)
 	case kind == 'n':
 		return nil
 	case kind != '0':
 		return errValue
-	case len(c.name) == 0 || !fitsALine(c.name):
+	case plain:
+		c.fields = append(append(c.fields, ','), name...)
+	case len(name) == 0 || !fitsALine(name):
 		return errName
+	default:
+		c.fields = appendEscaped(append(c.fields, ','), name)
 	}
-	c.fields = appendEscaped(append(c.fields, ','), c.name)
 	c.fields = append(append(c.fields, '='), value...)
+	return nil
+}
+
+func (c *Converter) setMeter(value jsontext.Value) error {
+	switch kind := value.Kind(); {
+	case len(c.meter) > 0, kind != '"' && kind != '0':
+		return errMeter
+	case kind == '0':
+		c.meter = append(c.meter, value...)
+	case isPlain(value[1 : len(value)-1]):
+		c.meter = append(c.meter, value[1:len(value)-1]...)
+	default:
+		id, sound := c.unquote(value)
+		if !sound || !fitsALine(id) {
+			return errID
+		}
+		c.meter = appendEscaped(c.meter, id)
+	}
 	return nil
 }
 

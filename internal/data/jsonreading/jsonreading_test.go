@@ -2,6 +2,7 @@ package jsonreading
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -65,4 +66,24 @@ func FuzzThereIsOneLineForEachReading(f *testing.F) {
 			t.Errorf("%d readings gave %d lines", want, got)
 		}
 	})
+}
+
+func BenchmarkAppend(b *testing.B) {
+	const readings = 5000
+	for name, format := range map[string]string{
+		"milliseconds": `{"meter":"north/f12/m%05d","time":17987616%05[1]d,"voltage":230.1,"load":1.25,"temperature":21.5}` + "\n",
+		"RFC 3339":     `{"meter": "north/f12/m%05d", "time": "2027-01-01T00:00:00.%[1]dZ", "voltage": 230.1, "load": 1.25, "temperature": 21.5}` + "\n",
+	} {
+		b.Run(name, func(b *testing.B) {
+			var text, lines []byte
+			for i := range readings {
+				text = fmt.Appendf(text, format, i)
+			}
+			c := Converter{MeterTag: "meter", Unit: time.Millisecond}
+			for b.Loop() {
+				lines, _ = c.Append(lines[:0], text, func(_ int, cause error) { b.Fatal(cause) })
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*readings), "ns/reading")
+		})
+	}
 }

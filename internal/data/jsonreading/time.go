@@ -18,13 +18,12 @@ func (c *Converter) setTime(value jsontext.Value) error {
 	}
 	text := []byte(value)
 	if value.Kind() == '"' {
-		c.text, _ = jsontext.AppendUnquote(c.text[:0], value) // What is not UTF-8 is no time either.
-		text = c.text
+		text, _ = c.unquote(value) // What is not UTF-8 is no time either.
 	}
 	if len(text) > maxTimeBytes {
 		return errTime
 	}
-	nanos, ok := nanosOf(string(text), c.Unit)
+	nanos, ok := nanosOf(text, c.Unit)
 	if !ok {
 		return errTime
 	}
@@ -33,13 +32,14 @@ func (c *Converter) setTime(value jsontext.Value) error {
 }
 
 // nanosOf reads a time exactly. A float64 cannot hold nanoseconds, and a point's time is its identity.
-func nanosOf(text string, unit time.Duration) (nanos int64, ok bool) {
-	if count, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return count * int64(unit), 0 <= count && count <= math.MaxInt64/int64(unit)
-	}
-	if t, err := time.Parse(time.RFC3339, text); err == nil {
+func nanosOf(written []byte, unit time.Duration) (nanos int64, ok bool) {
+	if t := (time.Time{}); len(written) > len("2006-") && written[len("2006")] == '-' && t.UnmarshalText(written) == nil {
 		return t.UnixNano(), t.Unix() >= 0 && time.Unix(0, t.UnixNano()).Equal(t)
 	}
+	if count, err := strconv.ParseInt(string(written), 10, 64); err == nil {
+		return count * int64(unit), 0 <= count && count <= math.MaxInt64/int64(unit)
+	}
+	text := string(written)
 	// The rough value bounds the exponent.
 	if rough, err := strconv.ParseFloat(text, 64); err != nil || !(1 <= rough && rough <= math.MaxInt64) {
 		return 0, false
