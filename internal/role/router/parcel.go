@@ -25,7 +25,7 @@ const (
 // A parcel is some of one request's points for one group. If there are more, they follow in next, which is
 // sent only once this parcel has its answer: two lines for one point must be applied in their order.
 type parcel struct {
-	// A large parcel has its points as bundles of sheets once it is sealed. A small one keeps its records, and shares sheets with others.
+	// A large parcel has its points as bundles of sheets once it is closed. A small one keeps its records, and shares sheets with others.
 	records, bundles []byte
 	buffer           *[]byte // that holds either
 	lines            []uint32
@@ -65,14 +65,18 @@ func (p *parcel) reserve(bytes int, progress float64) {
 	p.buffer = larger
 }
 
-// seal ends the adding of points.
-func (p *parcel) seal(q *request, c class) {
+// close ends the adding of points.
+func (p *parcel) close() {
 	batch.Record(p.records).OpenParcel()
-	p.router, p.request, p.class = q.router, q, c
 	if p.weight = len(p.records); len(p.lines) >= sheet.LargeParcel {
 		p.pack()
 	}
-	p.size = len(*p.buffer) + lineBytes*len(p.lines) + parcelOverhead
+}
+
+// seal makes a closed parcel a part of a request, and counts its memory.
+func (p *parcel) seal(q *request, c class) {
+	p.router, p.request, p.class = q.router, q, c
+	p.size = len(*p.buffer) + lineBytes*cap(p.lines) + parcelOverhead
 	p.router.points.used.Add(int64(p.size))
 }
 
@@ -135,6 +139,7 @@ type chain struct {
 // open returns the parcel that takes the chain's next points.
 func (c *chain) open() *parcel {
 	if len(c.last.records) >= parcelLimit {
+		c.last.close()
 		c.last.next = parcels.Get().(*parcel)
 		c.last = c.last.next
 	}

@@ -67,7 +67,7 @@ func (q *request) end() Result {
 	result.Unconfirmed = q.ruledBy
 	r.accepted.Add(int64(result.Accepted))
 	for _, refusal := range result.Refused {
-		r.refused[refusal.Reason].Add(int64(len(refusal.Lines)))
+		r.refused[refusal.Reason].Add(int64(refusal.Lines.Len()))
 	}
 	*q = request{}
 	requests.Put(q)

@@ -23,7 +23,7 @@ type Result struct {
 // Refusal is the lines that were refused for one reason.
 type Refusal struct {
 	Reason point.Outcome
-	Lines  []uint32 // rising, and counted from 1; nil if the request was refused whole
+	Lines  LineSet // counted from 1; nil if the request was refused whole
 	// Detail names each cause with the first line that had it. It quotes the request only if no line needs a
 	// retry, since some clients drop a batch when they find certain phrases in a retryable answer.
 	Detail string
@@ -63,7 +63,8 @@ const maxNotes = 8
 
 // refusals gathers refused lines by reason. It is nil until there is one.
 type refusals []struct {
-	lines []uint32
+	lines LineSet
+	count int // which would differ if a line were refused twice
 	notes []note
 }
 
@@ -80,11 +81,10 @@ func (r *refusals) record(reason point.Outcome, cause string, lines ...uint32) *
 		*r = make(refusals, point.Outcomes)
 	}
 	of := &(*r)[reason]
-	if len(of.lines) == cap(of.lines) {
-		// Doubling leaves less garbage than append's own growth, which matters for a body of millions of bad lines.
-		of.lines = slices.Grow(of.lines, len(of.lines))
+	for _, line := range lines {
+		of.lines.Add(line)
 	}
-	of.lines = append(of.lines, lines...)
+	of.count += len(lines)
 	if len(of.notes) == maxNotes || slices.ContainsFunc(of.notes, func(n note) bool { return n.cause == cause }) {
 		return nil
 	}
@@ -103,9 +103,8 @@ func (r *refusals) add(f *failure, lines []uint32) {
 func (r refusals) result(points, accepted int) Result {
 	result, counted := Result{Accepted: accepted}, accepted
 	for reason, of := range r {
-		if len(of.lines) > 0 {
-			slices.Sort(of.lines)
-			counted += len(of.lines)
+		if of.count > 0 {
+			counted += of.count
 			result.Refused = append(result.Refused, Refusal{Reason: point.Outcome(reason), Lines: of.lines})
 		}
 	}

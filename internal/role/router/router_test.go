@@ -302,7 +302,7 @@ func TestParallelWriters(t *testing.T) {
 			for result.Retryable() {
 				result = r.Write([]byte(body), time.Nanosecond)
 			}
-			if result.Accepted != 3 || !slices.Equal(result.Refused[0].Lines, []uint32{3}) {
+			if result.Accepted != 3 || result.Refused[0].Lines.String() != "[3]" {
 				return fmt.Errorf("got %+v", result)
 			}
 		}

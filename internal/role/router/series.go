@@ -211,7 +211,7 @@ func firstMeasurement(body []byte, unit time.Duration, view *cluster.View, fresh
 // or may have lost later ones in a recovery, the lines that are invalid or too old become retryable. It may wait for control.
 func (r *Router) Confirm(result Result) Result {
 	used := result.Unconfirmed
-	if used == nil || len(result.Refused[0].Lines) == 0 {
+	if used == nil || result.Refused[0].Lines == nil {
 		return result
 	}
 	result.Unconfirmed = nil
@@ -230,16 +230,15 @@ func (r *Router) Confirm(result Result) Result {
 	for _, refusal := range result.Refused {
 		switch refusal.Reason {
 		case point.Invalid, point.TooOld:
-			r.refused[refusal.Reason].Add(-int64(len(refusal.Lines)))
-			r.refused[point.SchemeUnsure].Add(int64(len(refusal.Lines)))
+			r.refused[refusal.Reason].Add(-int64(refusal.Lines.Len()))
+			r.refused[point.SchemeUnsure].Add(int64(refusal.Lines.Len()))
 			fallthrough
 		case point.SchemeUnsure:
-			unsure.Lines = append(unsure.Lines, refusal.Lines...)
+			unsure.Lines.AddAll(refusal.Lines)
 		default:
 			others = append(others, refusal)
 		}
 	}
-	slices.Sort(unsure.Lines)
 	result.Refused = slices.Concat(others, []Refusal{unsure})
 	return result
 }

@@ -39,13 +39,14 @@ func ExplainWrite(outcome intake.Outcome) (status int, body func(*bufio.Writer))
 }
 
 func summarizeRefusal(refusal router.Refusal) string {
-	switch len(refusal.Lines) {
+	count := refusal.Lines.Len()
+	switch count {
 	case 0:
 		return fmt.Sprintf("all lines refused as %s (%s)", refusal.Reason, refusal.Detail)
 	case 1:
 		return fmt.Sprintf("1 line refused as %s (%s)", refusal.Reason, refusal.Detail)
 	}
-	return fmt.Sprintf("%d lines refused as %s (%s)", len(refusal.Lines), refusal.Reason, refusal.Detail)
+	return fmt.Sprintf("%d lines refused as %s (%s)", count, refusal.Reason, refusal.Detail)
 }
 
 // writeRefusals streams the answer, since its lists of lines can be far larger than the request was.
@@ -61,11 +62,11 @@ func writeRefusals(out *bufio.Writer, head errorBody, result router.Result) {
 			Detail    string `json:"detail"`
 		}{refusal.Reason.String(), refusal.Reason.Retryable(), refusal.Detail}))
 		before := `,"lines":[`
-		for _, line := range refusal.Lines {
+		for line := range refusal.Lines.All() {
 			_, _ = out.Write(strconv.AppendUint(append(out.AvailableBuffer(), before...), uint64(line), 10))
 			before = ","
 		}
-		if len(refusal.Lines) > 0 {
+		if refusal.Lines != nil {
 			fmt.Fprint(out, "]")
 		}
 		fmt.Fprint(out, "}")

@@ -38,7 +38,7 @@ func TestLargeWritesWithARevokedTokenAreAllAnswered(t *testing.T) {
 			}
 			w.post("", "", strings.Repeat(r.line("a"), lines), http.StatusUnauthorized, "revoked")
 		}
-		if granted := r.server.Memory.Granted(); granted > 0 {
+		if granted := r.server.Uploads.Granted(); granted > 0 {
 			r.t.Errorf("refused writes hold %d bytes of the uploads' memory", granted)
 		}
 	})

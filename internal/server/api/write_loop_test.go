@@ -246,9 +246,9 @@ func TestStalledUploadsGiveUpTheirMemory(t *testing.T) {
 			stalled[i].send(writeHead("/write", fmt.Sprint("Content-Length: ", size)) + strings.Repeat("#", 70<<10))
 			go io.WriteString(stalled[i], strings.Repeat("#", size/2)) //nolint:errcheck // the server may end the connection
 		}
-		r.await("memory to run out", func() bool { return r.server.Memory.Granted() > 250<<20 })
+		r.await("memory to run out", func() bool { return r.server.Uploads.Granted() > 250<<20 })
 		r.connect().post("", "", strings.Repeat(r.line("a"), 100_000), http.StatusNoContent, "")
-		if granted := r.server.Memory.Granted(); granted > 256<<20 {
+		if granted := r.server.Uploads.Granted(); granted > 256<<20 {
 			t.Errorf("uploads hold %d bytes", granted)
 		}
 	}
@@ -266,7 +266,7 @@ func TestStalledLongHeadsGiveUpTheirMemory(t *testing.T) {
 	}
 	r.await("some to be closed", func() bool {
 		all, _ := r.server.Connections()
-		return r.server.Heads.Granted() > 200<<20 && all < stalled-20
+		return r.server.Heads.Granted() > 60<<20 && all < stalled-20
 	})
 	w := r.dial()
 	w.send(long + " HTTP/1.1\r\nHost: localhost\r\n\r\n")

@@ -96,7 +96,7 @@ func newWriteRig(t testing.TB, kind portKind, adjust ...func(*front.Config)) *wr
 		r.server.Close()
 		r.await("all memory and places to be given back", func() bool {
 			all, looped := r.server.Connections()
-			return all == 0 && looped == 0 && r.server.Memory.Granted() == 0 && r.server.Heads.Granted() == 0
+			return all == 0 && looped == 0 && r.server.Uploads.Granted() == 0 && r.server.Heads.Granted() == 0
 		})
 	})
 	return r

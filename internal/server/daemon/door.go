@@ -65,7 +65,7 @@ func (d *door) serve(p *process, n *node.Node, config NodeConfig, routes []api.R
 		return err
 	}
 	handler := api.NewHandler(routes, &p.guard, p.registry)
-	port := front.Config{HTTP: p.httpServer(handler), TLS: p.serverTLS(), Places: places, Stop: d.stop}
+	port := front.Config{HTTP: p.httpServer(handler), TLS: p.serverTLS(), Places: places, Memory: n.Agent.Memory.Writes, Stop: d.stop}
 	if d.queue != nil {
 		// The loop cannot wait for control, so it leaves a token that this node does not know to the handler.
 		known := p.knownTokens(undoubted)

@@ -107,16 +107,16 @@ func currentDate() string {
 	return last.text
 }
 
-// explain concludes an outcome that is not Stored, and returns its answer. A list of millions of lines is memory that
+// explain concludes an outcome that is not Stored, and returns its answer. A set of millions of lines is memory that
 // a slow reader pins, like a body, so it is counted until release is called.
 func (s *Server) explain(c *conn, outcome intake.Outcome) (status, length int, body func(*bufio.Writer), release func()) {
-	lines := 0
+	pinned := 0
 	for _, refusal := range outcome.Refused {
-		lines += len(refusal.Lines)
+		pinned += refusal.Lines.Bytes()
 	}
 	release = func() {}
-	if 4*lines > intake.SmallBytes {
-		release = c.reserve(&s.Memory, 4*lines)
+	if pinned > intake.SmallBytes {
+		release = c.reserve(s.Uploads, pinned)
 	}
 	status, body = s.Explain(s.Queue.Conclude(outcome))
 	var size counter
@@ -178,7 +178,7 @@ func (c *conn) readBody(w http.ResponseWriter, r *http.Request) (intake.Body, in
 	if r.ContentLength >= 0 {
 		limit = int(r.ContentLength)
 	}
-	upload := c.server.Memory.Begin(limit, c.interrupt)
+	upload := c.server.Uploads.Begin(limit, c.interrupt)
 	var err error
 	for err == nil && len(upload.Bytes) < limit && time.Now().Before(deadline) {
 		space := upload.Space()

@@ -100,7 +100,7 @@ func (c *conn) begin(text []byte, now time.Duration) {
 	if length == chunked {
 		limit = intake.SmallBytes
 	}
-	c.upload = c.server.Memory.Begin(limit, c.breakOff)
+	c.upload = c.server.Uploads.Begin(limit, c.breakOff)
 	c.upload.Start(text[start:])
 	c.state, c.began, c.length = receiving, now, length
 	c.deadline.Store(int64(now + transferTimeout))

@@ -33,7 +33,7 @@ func (h *longHead) count(c *conn, text []byte) {
 	}
 	// A grant grows in large steps, so that a trickle of bytes does not pass for progress.
 	granted := cost + cost/2
-	release := c.reserve(&c.server.Heads, granted)
+	release := c.reserve(c.server.Heads, granted)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.cost == 0 { // the connection has ended meanwhile

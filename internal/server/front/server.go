@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
@@ -37,6 +38,10 @@ const (
 	// The range of conn.keepAfter once the loop has lent a connection. A move costs about as much as a request, so it
 	// is not made for writes that alternate with other requests.
 	firstKeepAfter, lastKeepAfter = 2, 256
+
+	usualMemory = 1 << 30
+	// The port's parts of the memory for writes. The router has the others.
+	uploadsFloor, uploadsCeiling, headsCeiling = 0.1, 0.375, 0.125
 )
 
 func elapsed() time.Duration { return sched.Real{}.Elapsed() }
@@ -57,6 +62,8 @@ type Config struct {
 	TLS  *tls.Config // or nil
 	// Places bounds the connections.
 	Places int
+	// Memory is that for writes, of which the Server takes parts. If it is nil, they are parts of usualMemory.
+	Memory *admit.Budget
 	// Grace is how long after its opening, its last request or its last answer a connection is sure of its place.
 	Grace time.Duration
 	// Stop ends when the process is told to stop.
@@ -75,8 +82,8 @@ type Config struct {
 // Server serves one port.
 type Server struct {
 	Config
-	// Memory is for bodies and answers. Heads have their own, since anyone can send one.
-	Memory, Heads intake.Memory
+	// Uploads is for bodies and answers. Heads have their own, since anyone can send one.
+	Uploads, Heads *intake.Memory
 
 	places  places
 	loop    loop
@@ -104,6 +111,9 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{Config: config, returns: make(chan net.Conn), closed: make(chan struct{})}
+	memory := cmp.Or(config.Memory, admit.NewBudget(sched.Real{}, "writes", usualMemory))
+	s.Uploads = intake.NewMemory(memory.Part("uploads", uploadsFloor, uploadsCeiling))
+	s.Heads = intake.NewMemory(memory.Part("heads", 0, headsCeiling))
 	s.places.limit, s.close = config.Places, sync.OnceFunc(func() { close(s.closed) })
 	s.places.grace = cmp.Or(config.Grace, usualGrace)
 	s.loop.server, s.loop.poller, s.loop.conns = s, poller, map[int32]*conn{}

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -23,11 +22,10 @@ func (s *source) convert(meterTag string) *Fault {
 	c.MeterTag, c.Unit = meterTag, w.Unit
 	var lines Body
 	var causes []error
-	var refused int
 	var err error
 	lines.grow(len(w.Bytes))
 	lines.Bytes, err = c.Append(lines.Bytes, w.Bytes, func(reading int, cause error) {
-		refused++
+		s.unconverted.Lines.Add(uint32(reading))
 		if !slices.Contains(causes, cause) {
 			causes = append(causes, cause)
 			s.unconverted.Detail = joinDetails(s.unconverted.Detail, fmt.Sprintf("line %d: %v", reading, cause))
@@ -38,22 +36,7 @@ func (s *source) convert(meterTag string) *Fault {
 	if err != nil {
 		return &Fault{http.StatusBadRequest, fmt.Sprintf("the body is not JSON: %.200v", err)}
 	}
-	s.unconverted.Lines = emptyLines(w.Bytes, refused)
 	return nil
-}
-
-// emptyLines returns the numbers of so many. A body may have millions, so the list is made once, at its size.
-func emptyLines(text []byte, count int) []uint32 {
-	numbers, number := make([]uint32, 0, count), uint32(0)
-	for line := range bytes.Lines(text) {
-		if len(numbers) == count {
-			break
-		}
-		if number++; len(line) == len("\n") {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers
 }
 
 // lineUnit returns that of the timestamps in the write's lines.
@@ -68,10 +51,10 @@ func (w *Write) lineUnit() time.Duration {
 func (s *source) withUnconverted(result router.Result) router.Result {
 	unconverted := s.unconverted
 	isWhole := func(r router.Refusal) bool { return r.Lines == nil }
-	if len(unconverted.Lines) == 0 || slices.ContainsFunc(result.Refused, isWhole) {
+	if unconverted.Lines == nil || slices.ContainsFunc(result.Refused, isWhole) {
 		return result
 	}
-	s.router.CountInvalid(len(unconverted.Lines))
+	s.router.CountInvalid(unconverted.Lines.Len())
 	unconverted.Reason = point.Invalid
 	i := slices.IndexFunc(result.Refused, func(r router.Refusal) bool { return r.Reason == point.Invalid })
 	if i < 0 {
@@ -79,9 +62,8 @@ func (s *source) withUnconverted(result router.Result) router.Result {
 		return result
 	}
 	invalid := &result.Refused[i]
-	invalid.Lines = append(invalid.Lines, unconverted.Lines...)
+	invalid.Lines.AddAll(unconverted.Lines)
 	invalid.Detail = joinDetails(invalid.Detail, unconverted.Detail)
-	slices.Sort(invalid.Lines)
 	return result
 }
 

@@ -6,14 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 const (
 	// SmallBytes is the size of a small buffer, which any upload may ask for.
 	SmallBytes = 64 << 10
-	// Small buffers are granted up to maxGrantedSmall in all, those of over usualBody up to maxGrantedLarge, and the rest
-	// up to maxGranted. So larger uploads always leave room for smaller ones.
-	maxGrantedLarge, maxGranted, maxGrantedSmall = 192 << 20, 256 << 20, 384 << 20
 	// An upload's buffer may be trustFactor times what it has sent. The upload has stalled if, within
 	// stallAfter, it has not filled one part in trustFactor of its buffer, or of a usualBody if that is
 	// smaller. It then loses its memory to an upload that needs it.
@@ -35,14 +34,29 @@ const (
 	large
 )
 
-// Memory grants room to uploads. The zero Memory is ready for use.
+// Memory grants room to uploads.
 type Memory struct {
+	budget *admit.Budget
+	// Small buffers are granted up to mostSmall in all, those of over usualBody up to mostLarge, and the rest up to mostUsual. So
+	// larger uploads always leave room for smaller ones.
+	mostSmall, mostUsual, mostLarge int
+
 	mu                    sync.Mutex
 	granted, grantedLarge int
+	lacking               int // how much of the budget other parts of the process had taken when it was last asked
 	// grants has one list for usual uploads and one for large ones. Each starts with the upload that
 	// has gone longest without progress.
 	grants       [2]list.List
 	largeMovedAt atomic.Int64 // when a large upload last made progress
+}
+
+// NewMemory returns a Memory that keeps to a budget, but always has room for one body of the largest size.
+func NewMemory(budget *admit.Budget) *Memory {
+	size := int(budget.Ceiling())
+	m := &Memory{budget: budget, mostLarge: max(size/2, MaxBody)}
+	m.mostUsual = m.mostLarge + size/6
+	m.mostSmall = m.mostUsual + size/3
+	return m
 }
 
 type grant struct {
@@ -57,21 +71,28 @@ type grant struct {
 func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.granted > g.bytes {
+		limit -= m.lacking
+	}
 	for m.granted-g.bytes+bytes > limit && bytes > g.bytes {
 		stalled := m.stalled(large, g, false)
 		// A large upload leaves alone the room that is kept for the others.
-		if stalled == nil && (bytes <= usualBody || m.granted-m.grantedLarge > maxGranted-maxGrantedLarge) {
+		if stalled == nil && (bytes <= usualBody || m.granted-m.grantedLarge > m.mostUsual-m.mostLarge) {
 			stalled = m.stalled(usual, g, bytes > usualBody)
 		}
 		if stalled == nil {
+			m.settleLocked()
 			return false
 		}
 		m.setLocked(stalled, 0)
 		go stalled.revoke()
 	}
 	m.setLocked(g, bytes)
+	m.settleLocked()
 	return true
 }
+
+func (m *Memory) settleLocked() { m.lacking = int(m.budget.Ceiling() - m.budget.Set(int64(m.granted))) }
 
 // stalled returns the stalled grant of a line, other than g, that has gone longest without
 // progress, or nil. With spareSlow, it skips those that still get bytes, until deadAfter.
@@ -127,7 +148,7 @@ func (m *Memory) moved(g *grant) {
 // It returns nil if there is no room now.
 func (m *Memory) Reserve(bytes int, revoke func()) (release func()) {
 	g := &grant{revoke: revoke}
-	if !m.resize(g, min(bytes, maxGranted), maxGranted) {
+	if !m.resize(g, min(bytes, m.mostUsual), m.mostUsual) {
 		return nil
 	}
 	return func() { m.resize(g, 0, 0) }
@@ -186,11 +207,12 @@ func (u *Upload) reserve(size int) bool {
 	if u.grant == nil {
 		u.grant, u.excused = &grant{revoke: u.revoke}, elapsed()
 	}
-	limit := maxGranted
+	m := u.memory
+	limit := m.mostUsual
 	if size <= SmallBytes {
-		limit = maxGrantedSmall
+		limit = m.mostSmall
 	} else if size > usualBody {
-		limit = maxGrantedLarge
+		limit = m.mostLarge
 	}
 	if !u.memory.resize(u.grant, bufferSize(size), limit) {
 		now := elapsed()

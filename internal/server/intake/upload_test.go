@@ -6,7 +6,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
+
+func newMemory() *Memory { return NewMemory(admit.NewBudget(sched.Real{}, "uploads", 384<<20)) }
 
 // receive takes in a body that arrives at a rate in bytes a millisecond, and reports whether it kept its memory.
 func receive(m *Memory, size, rate int) bool { return receiveEvery(m, size, rate, time.Millisecond) }
@@ -23,7 +28,7 @@ func receiveEvery(m *Memory, size, rate int, pause time.Duration) bool {
 
 func TestLargeUploadsLeaveRoomForACollectorsBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, end := new(Memory), time.Now().Add(6*time.Second)
+		m, end := newMemory(), time.Now().Add(6*time.Second)
 		var senders sync.WaitGroup
 		for range 16 {
 			senders.Go(func() {
@@ -44,13 +49,13 @@ func TestLargeUploadsLeaveRoomForACollectorsBatches(t *testing.T) {
 
 func TestAnUploadThatWaitsForMemoryDoesNotCountAsStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var m Memory
+		m := newMemory()
 		var senders sync.WaitGroup
 		var lost atomic.Int64
 		// Each takes a second, and only half of them fit at once.
-		for range 2 * maxGranted >> 20 {
+		for range 2 * m.mostUsual >> 20 {
 			senders.Go(func() {
-				if !receive(&m, 1<<20, 1<<10) {
+				if !receive(m, 1<<20, 1<<10) {
 					lost.Add(1)
 				}
 			})
@@ -64,7 +69,7 @@ func TestAnUploadThatWaitsForMemoryDoesNotCountAsStalled(t *testing.T) {
 
 func TestSteadyLargeUploadsDisplaceNeitherASlowCollectorNorEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, end := new(Memory), time.Now().Add(30*time.Second)
+		m, end := newMemory(), time.Now().Add(30*time.Second)
 		var senders sync.WaitGroup
 		for i := range 10 {
 			senders.Go(func() {
@@ -86,14 +91,14 @@ func TestSteadyLargeUploadsDisplaceNeitherASlowCollectorNorEachOther(t *testing.
 
 func TestStalledUploadsOfUsualSizeDoNotHoldUpLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var m Memory
+		m := newMemory()
 		for m.Reserve(1<<20, func() {}) != nil {
 		}
 		var senders sync.WaitGroup
 		for range 4 {
 			senders.Go(func() {
 				// Each takes 16 s by itself.
-				if start := time.Now(); !receive(&m, 16<<20, 1<<10) || time.Since(start) > 18*time.Second {
+				if start := time.Now(); !receive(m, 16<<20, 1<<10) || time.Since(start) > 18*time.Second {
 					t.Errorf("it lost its memory, or took %v", time.Since(start))
 				}
 			})

@@ -48,7 +48,7 @@ func through[T any](c *editedCluster, call func(*host) (T, error)) (T, error) {
 func refusalsOf(result router.Result) (refused []editors.Refusal) {
 	for _, r := range result.Refused {
 		refusal := editors.Refusal{Reason: r.Reason.String(), Retryable: r.Reason.Retryable()}
-		for _, line := range r.Lines {
+		for line := range r.Lines.All() {
 			refusal.Lines = append(refusal.Lines, int(line))
 		}
 		refused = append(refused, refusal)

@@ -116,7 +116,7 @@ func (t *trial) write(h *host, lines []line) (refused error) {
 	for i, l := range lines {
 		outcome := point.Stored
 		for _, refusal := range result.Refused {
-			if refusal.Lines == nil || slices.Contains(refusal.Lines, uint32(i+1)) {
+			if refusal.Lines == nil || slices.Contains(slices.Collect(refusal.Lines.All()), uint32(i+1)) {
 				outcome, refused = refusal.Reason, fmt.Errorf("%v was refused as %v: %s", l.identity, refusal.Reason, refusal.Detail)
 			}
 		}
