@@ -31,10 +31,12 @@ var containerMemory = sync.OnceValue(func() int64 {
 	return int64(min(limit, math.MaxInt64))
 })
 
-// heedContainer has Go collect garbage before the container's limit would kill the process.
-func heedContainer() {
-	if containerMemory() < math.MaxInt64 && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(containerMemory() / 10 * 9)
+// heedLimit has Go collect garbage before the process passes the limit of its container or of GOMEMLIMIT. The collector does not
+// count the program's own pages, and overshoots while large buffers are made.
+func heedLimit() {
+	if limit := memoryLimit(); min(containerMemory(), debug.SetMemoryLimit(-1)) == limit {
+		const uncounted = 56 << 20
+		debug.SetMemoryLimit(max(limit-max(limit/10, uncounted), limit/2))
 	}
 }
 

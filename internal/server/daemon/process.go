@@ -84,7 +84,7 @@ func openProcess(options Options, addresses ...string) (p *process, err error) {
 			return nil, fmt.Errorf("%s can be reached from other machines; give --credentials (see `wattshed credentials --help`), or --insecure to let anyone in", address)
 		}
 	}
-	heedContainer()
+	heedLimit()
 	p.registerMetrics()
 	p.lock, err = dirlock.Take(options.Dir)
 	return p, err

@@ -54,7 +54,7 @@ type Memory struct {
 func NewMemory(budget *admit.Budget) *Memory {
 	size := int(budget.Ceiling())
 	m := &Memory{budget: budget, mostLarge: max(size/2, MaxBody)}
-	m.mostUsual = m.mostLarge + size/6
+	m.mostUsual = m.mostLarge + max(size/6, MaxBody/2)
 	m.mostSmall = m.mostUsual + size/3
 	return m
 }
@@ -71,7 +71,10 @@ type grant struct {
 func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.granted > g.bytes {
+	switch {
+	case bytes > usualBody && m.grantedLarge == 0:
+		limit = m.mostSmall + bytes // Those that wait behind it may hold all the rest.
+	case m.granted > g.bytes:
 		limit -= m.lacking
 	}
 	for m.granted-g.bytes+bytes > limit && bytes > g.bytes {
@@ -196,6 +199,9 @@ func (u *Upload) Space() []byte {
 	size := cap(u.Bytes)
 	if n := len(u.Bytes); n == size {
 		size = min(u.limit, max(trustFactor*n, SmallBytes))
+	}
+	if size > usualBody {
+		size = u.limit // Large uploads that each held a part could all wait for the rest.
 	}
 	if (!u.granted || size > cap(u.Bytes)) && !u.reserve(size) {
 		return nil
