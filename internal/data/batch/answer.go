@@ -2,14 +2,24 @@ package batch
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
-// LeastCredit is what a group grants its callers together at the least, and what a caller assumes before any answer.
+// CreditSpan is for how long a full group takes to store the points that it allows in flight.
+const CreditSpan = 150 * time.Millisecond
+
+// LeastCredit is what a group with time to spare grants a lone caller at the least.
 const LeastCredit = 48 << 10
+
+// FirstCredit is that for one of so many callers, which also assumes it before any answer. Callers seldom all use theirs at once.
+func FirstCredit(callers int) int {
+	return max(1, int(LeastCredit/math.Sqrt(float64(max(callers, 1)))))
+}
 
 // An Answer is what became of the points of a batch.
 type Answer struct {

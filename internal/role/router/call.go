@@ -157,8 +157,8 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	}
 	now := l.router.rt.Elapsed()
 	if failed == nil {
-		l.credit.Store(int64(answer.Credit))
 		l.pace = max(answer.Pace, 1)
+		l.setCredit(answer.Credit)
 		l.ramp.climb(c.points[backfill]+c.points[late], answer.Credit, now-c.start, now)
 	}
 	if code != rpc.Unavailable {

@@ -47,7 +47,7 @@ type lane struct {
 
 func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), forLate bool) *lane {
 	l := &lane{router: r, send: send, pace: 1}
-	l.credit.Store(batch.LeastCredit)
+	l.credit.Store(int64(batch.FirstCredit(len(r.agent.View().Routers()))))
 	l.ramp.points.Store(rampFoot)
 	l.awaitedFrom.Store(math.MaxInt64)
 	r.adding.Lock()
@@ -65,7 +65,7 @@ type extent int64
 const (
 	atEase    extent = 1
 	whole     extent = 2
-	overdrawn extent = 4
+	overdrawn extent = 6
 )
 
 // bears reports whether the lane can take points of a class. They may overdraw the credit, so any size gets through.
@@ -83,6 +83,14 @@ func (l *lane) bears(c class, to extent) bool {
 		return own <= limit/floorShare || own+l.admitted[live].Load() < limit*2/3
 	}
 	return own < limit
+}
+
+// setCredit takes a leader's grant, which is meant for batch.CreditSpan in flight. Too few points to go off the beat also wait for
+// the step, so the lane allows for that. It needs the lock.
+func (l *lane) setCredit(granted int) {
+	step := max(time.Duration(l.router.step.Load()), time.Duration(l.pace-1)*longStep)
+	waiting := int64(granted) * int64(min(step, longStep)) / int64(batch.CreditSpan)
+	l.credit.Store(int64(granted) + min(waiting, leastPressing))
 }
 
 // take charges a parcel to the credit.

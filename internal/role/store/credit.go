@@ -1,60 +1,70 @@
 package store
 
 import (
+	"maps"
 	"math"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 )
 
+// Credit is how many points a router may have in flight to a group. The rest wait at its door, where they can be shared out fairly,
+// and refused before they have cost the group anything.
+//
+// A full store cannot see the calls that wait to be read, so it knows neither what is in flight nor how long it has been working.
+// It knows what it has stored. So each router may have in flight what the group lately stores for it in a span of time. That grows
+// while calls take less than the span, and shrinks while they take more, whatever holds them up. See journal/door.md.
+
 const (
-	// The routers together may have as many points in flight as the group lately stores in a span. That is tightSpan while its store has
-	// no time to spare. One with ampleSpare waits for disks or links, and needs wideSpan to be kept busy.
-	tightSpan, wideSpan, ampleSpare = 150 * time.Millisecond, 300 * time.Millisecond, 0.3
-	// The least credit likewise goes from one part in tightLeast of batch.LeastCredit to all of it.
+	// The span is tightSpan while the store has no time to spare. One with ampleSpare waits for disks or links, and needs wideSpan
+	// to be kept busy.
+	tightSpan, wideSpan, ampleSpare = batch.CreditSpan, 2 * batch.CreditSpan, 0.3
+	// The least credit is batch.FirstCredit for an idle store, and falls to one part in tightLeast of that for a full one.
 	tightLeast = 16
-	// A stored point counts for less and less, and for a third after creditMemory.
-	creditMemory = 500 * time.Millisecond
+	// equalPart of the credit is dealt equally, so routers that all want more come to equal shares.
+	equalPart = 0.2
+	// A stored point counts for less and less, and for a third after creditMemory. A router is forgotten after callerMemory.
+	creditMemory, callerMemory = 500 * time.Millisecond, 20 * time.Second
 )
 
-// credit works out how many points each router may have in flight to a group. The rest wait at the routers' doors, where
-// they can be shared out fairly, and refused before they have cost the group anything.
-//
-// It counts by the clock, and not by the time that the group has worked, since a full store cannot see the calls that wait
-// to be read. So the credit grows while calls take less than the span, and shrinks while they take more, whatever holds them up.
+// credit counts what a group has lately stored, in all and for each router.
 type credit struct {
-	stored   float64 // the fading sum of points, as of storedAt
-	storedAt time.Duration
-	flight   map[string]int
-	flights  int // their sum
+	all      fadingSum
+	byRouter map[string]fadingSum
+	prunedAt time.Duration
 }
 
-// open adds to the points that a router has in flight.
-func (c *credit) open(router string, points int) {
-	if c.flight == nil {
-		c.flight = map[string]int{}
+// A fadingSum is a number of points as of some time.
+type fadingSum struct {
+	points float64
+	at     time.Duration
+}
+
+func (s fadingSum) plus(points int, now time.Duration) fadingSum {
+	if s.points > 0 {
+		s.points *= math.Exp(float64(s.at-now) / float64(creditMemory))
 	}
-	c.flight[router] += points
-	c.flights += points
-	if c.flight[router] == 0 {
-		delete(c.flight, router)
+	return fadingSum{s.points + float64(points), now}
+}
+
+// observe counts a router's points that have just been stored.
+func (c *credit) observe(router string, points int, now time.Duration) {
+	if c.byRouter == nil {
+		c.byRouter, c.prunedAt = map[string]fadingSum{}, now
+	}
+	c.all = c.all.plus(points, now)
+	c.byRouter[router] = c.byRouter[router].plus(points, now)
+	if now-c.prunedAt > callerMemory {
+		c.prunedAt = now
+		maps.DeleteFunc(c.byRouter, func(_ string, s fadingSum) bool { return now-s.at > callerMemory })
 	}
 }
 
-// observe counts points that have just been stored.
-func (c *credit) observe(points int, now time.Duration) {
-	if c.stored > 0 {
-		c.stored *= math.Exp(float64(c.storedAt-now) / float64(creditMemory))
-	}
-	c.stored += float64(points)
-	c.storedAt = now
-}
-
-// grant returns a router's credit, given the part of the store's cores that is spare: what the other routers leave, and at least an equal share.
+// grant returns a router's credit, given the part of the store's cores that is spare.
 func (c *credit) grant(router string, spare float64) int {
-	ease := min(spare/ampleSpare, 1)
+	ease, routers := min(spare/ampleSpare, 1), max(len(c.byRouter), 1)
 	span := float64(tightSpan) + ease*float64(wideSpan-tightSpan)
-	least := max(ease*ease, 1.0/tightLeast) * batch.LeastCredit
-	all := int(max(c.stored*span/float64(creditMemory), least))
-	return max(all-(c.flights-c.flight[router]), all/max(len(c.flight), 1), 1)
+	share := (1-equalPart)*c.byRouter[router].points + equalPart*c.all.points/float64(routers)
+	least := max(spare*spare, 1.0/tightLeast) * float64(batch.FirstCredit(routers))
+	return int(max(share*span/float64(creditMemory), least, 1))
 }

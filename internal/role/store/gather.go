@@ -60,7 +60,6 @@ type gatherer struct {
 func (g *gatherer) offer(c call) {
 	var ready []call
 	g.mu.Lock()
-	g.credit.open(c.from, c.points)
 	if g.bytes+len(c.entry) > maxGatheredBytes {
 		ready = g.take()
 	}
@@ -149,13 +148,10 @@ func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
 	grants, spare := make([]int, len(calls)), g.scheduler.Spare()
 	g.mu.Lock()
 	for i, now := 0, g.rt.Elapsed(); err == nil && i < len(calls); i++ {
-		g.credit.observe(calls[i].points, now)
+		g.credit.observe(calls[i].from, calls[i].points, now)
 	}
 	for i, c := range calls {
 		grants[i] = g.credit.grant(c.from, spare)
-	}
-	for _, c := range calls {
-		g.credit.open(c.from, -c.points)
 	}
 	g.entries--
 	if len(g.calls) > 0 && !g.tended {

@@ -132,36 +132,48 @@ func TestARefusedEntryAnswersAllItsCalls(t *testing.T) {
 	simulateGathering(t, func(r *gatherRig) {
 		r.onBeat = true
 		r.refusal = errors.New("deposed")
-		if got := r.writeTogether("c", "d"); !slices.Equal(got, []string{"1  deposed", "1  deposed"}) || r.entries+r.credit.flights != 0 {
-			t.Errorf("answers %q, with %d entries and %d points open", got, r.entries, r.credit.flights)
+		if got := r.writeTogether("c", "d"); !slices.Equal(got, []string{"1  deposed", "1  deposed"}) || r.entries != 0 {
+			t.Errorf("answers %q, with %d entries open", got, r.entries)
 		}
 	})
 }
 
-// A group that stores points at some rate answers all that is in flight at once, and its routers then use all their credit.
-func TestCreditKeepsAFullGroupsWaitShort(t *testing.T) {
-	var c credit
-	var now time.Duration
-	flight := batch.LeastCredit
-	for _, pointsPerSecond := range []int{2e6, 1e5, 5e5} {
-		var wait time.Duration
-		for round := 0; round < 30; round++ {
-			wait = max(time.Second*time.Duration(flight)/time.Duration(pointsPerSecond), 30*time.Millisecond)
-			now += wait
-			c.observe(flight, now)
-			flight = c.grant("r1", 0)
+// fillCredit has routers use so much of their credit, round after round, at a group that stores points at some rate. It returns how
+// long the last round took, and each router's points in it.
+func fillCredit(c *credit, now *time.Duration, pointsPerSecond int, uses []float64) (wait time.Duration, flights []int) {
+	for range 100 {
+		all := 0
+		flights = flights[:0]
+		for i, use := range uses {
+			flights = append(flights, int(use*float64(c.grant(fmt.Sprint(i), 0))))
+			all += flights[i]
 		}
-		if wait < tightSpan || wait > tightSpan*3/2 {
-			t.Errorf("at %d points a second, a call takes %v", pointsPerSecond, wait)
+		wait = max(time.Second*time.Duration(all)/time.Duration(pointsPerSecond), 30*time.Millisecond)
+		*now += wait
+		for i, points := range flights {
+			c.observe(fmt.Sprint(i), points, *now)
+		}
+	}
+	return wait, flights
+}
+
+func TestCreditKeepsAFullGroupsWaitShortWithAnyNumberOfRouters(t *testing.T) {
+	for _, routers := range []int{1, 6, 60} {
+		var c credit
+		var now time.Duration
+		for _, pointsPerSecond := range []int{2e6, 2e5, 5e5} {
+			if wait, _ := fillCredit(&c, &now, pointsPerSecond, slices.Repeat([]float64{1}, routers)); wait < tightSpan || wait > tightSpan*3/2 {
+				t.Errorf("%d routers at %d points a second: a call takes %v", routers, pointsPerSecond, wait)
+			}
 		}
 	}
 }
 
-func TestRoutersGetWhatTheOthersLeaveOrAnEqualShare(t *testing.T) {
+func TestARouterThatComesLateGetsAnEqualShare(t *testing.T) {
 	var c credit
-	c.open("r1", 4000)
-	c.open("r2", 40_000)
-	if got := []int{c.grant("r1", 1), c.grant("r2", 1)}; !slices.Equal(got, []int{batch.LeastCredit / 2, batch.LeastCredit - 4000}) {
-		t.Errorf("two routers got %v", got)
+	var now time.Duration
+	fillCredit(&c, &now, 1e6, []float64{1})
+	if _, flights := fillCredit(&c, &now, 1e6, []float64{1, 1}); flights[1] < flights[0]*9/10 {
+		t.Errorf("they have %v in flight", flights)
 	}
 }

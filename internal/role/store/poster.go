@@ -73,7 +73,6 @@ func (p *poster) admit(c *lateCall, rt sched.Runtime) bool {
 		p.changed = rt.NewSignal()
 	}
 	c.queuedAt = rt.Elapsed()
-	p.credit.open(c.from, c.points)
 	p.bytes += c.size()
 	return p.bytes-c.size() < maxLateBytes
 }
@@ -84,13 +83,10 @@ func (p *poster) end(calls []*lateCall, stored bool, now time.Duration) (grants 
 	defer p.mu.Unlock()
 	for _, c := range calls {
 		if stored {
-			p.credit.observe(c.points, now)
+			p.credit.observe(c.from, c.points, now)
 		}
 		// Late points yield to live ones anyway, and are cheapest in large batches.
-		grants = append(grants, cmp.Or(c.liveCredit, p.credit.grant(c.from, ampleSpare)))
-	}
-	for _, c := range calls {
-		p.credit.open(c.from, -c.points)
+		grants = append(grants, cmp.Or(c.liveCredit, p.credit.grant(c.from, 1)))
 		p.bytes -= c.size()
 	}
 	return grants
