@@ -76,6 +76,8 @@ type Status struct {
 	// MaxAge is how far behind Time a point may be stamped.
 	MaxAge time.Duration `json:"max_age"`
 	Front  Front         `json:"front,omitzero"`
+	// Headroom is nil while some node has not reported its work, as during an upgrade.
+	Headroom *Headroom `json:"headroom,omitempty"`
 }
 
 // Front is the part of a cluster that takes live points. In a small cluster that is all of it.
@@ -83,6 +85,23 @@ type Front struct {
 	Groups    int      `json:"groups"`
 	AllGroups int      `json:"all_groups"`
 	Stores    []string `json:"stores"`
+}
+
+// Headroom says how busy the busiest node is, and would be in the events that a cluster is sized for.
+type Headroom struct {
+	Now Outlook `json:"now"`
+	// ZoneLost is for the loss of the worst zone, or of the worst node if there are no zones. It is nil if there is only one.
+	ZoneLost *Outlook `json:"zone_lost,omitempty"`
+	// Heatwave is for a quarter of the fleet reporting three times as often.
+	Heatwave Outlook `json:"heatwave"`
+}
+
+// An Outlook is for the node that would be busiest.
+type Outlook struct {
+	Node string `json:"node"`
+	// Busy is the part of its cores that it would need, which may be over 1. Borne is set if that is at most 0.9.
+	Busy  float64 `json:"busy"`
+	Borne bool    `json:"borne"`
 }
 
 // Problem is something that an operator should know of.
@@ -105,6 +124,8 @@ type NodeStatus struct {
 	Leads int `json:"leads"`
 	// MaintenanceUntil is zero unless the node is in maintenance.
 	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
+	// Work has the part of its cores that each kind of work has taken in about the last two minutes.
+	Work map[string]float64 `json:"work,omitempty"`
 }
 
 // Schemes lists the schemes of [from, to). A zero time leaves that side open.

@@ -145,6 +145,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [write-path](write-path.md) | What stalled live writes, how do nodes send fewer messages, and what defends each mechanism? |
 | [saturated-router](saturated-router.md) | What should a router do when refusing a body costs as much as storing it? |
 | [real-machines](real-machines.md) | What did separate machines show, that one machine had not? |
+| [one-ledger](one-ledger.md) | How are processor time and memory granted, by counting? |
+| [headroom](headroom.md) | Would the cluster bear a lost zone, or a heatwave? |
 | [scheduler](scheduler.md) | How does a store share the time that live writes leave? |
 | [restart-and-failover](restart-and-failover.md) | Why did a restart refuse points, a new leader idle, and an overload starve some batches? |
 | [fan-out](fan-out.md) | How do scattered ids reach hundreds of groups from small machines? |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -90,9 +91,42 @@ func describeStatus(out io.Writer, status client.Status) {
 	if narrow {
 		fmt.Fprintf(out, "Front: %d of %d groups take live points, on %d stores.\n", status.Front.Groups, status.Front.AllGroups, len(status.Front.Stores))
 	}
+	describeHeadroom(out, status)
 	fmt.Fprintf(out, "Health: %s\n", status.Health)
 	for _, problem := range status.Problems {
 		fmt.Fprintf(out, "  %s: %s\n", problem.Kind, problem.Message)
 	}
 	describeDropping(out, status.Dropping)
+}
+
+func describeHeadroom(out io.Writer, status client.Status) {
+	h := status.Headroom
+	if h == nil {
+		return
+	}
+	need := func(o client.Outlook) string {
+		if o.Borne {
+			return fmt.Sprintf("%s would need %.0f%%", o.Node, 100*o.Busy)
+		}
+		return fmt.Sprintf("%s would need %.0f%%, which is too much", o.Node, 100*o.Busy)
+	}
+	fmt.Fprintf(out, "Headroom: the busiest node, %s, needs %.0f%% of its cores.\n", h.Now.Node, 100*h.Now.Busy)
+	if i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == h.Now.Node }); i >= 0 {
+		fmt.Fprintf(out, "  Its work: %s.\n", describeWork(status.Nodes[i].Work))
+	}
+	if h.ZoneLost != nil {
+		fmt.Fprintf(out, "  If a zone were lost, %s.\n", need(*h.ZoneLost))
+	}
+	fmt.Fprintf(out, "  If a quarter of the fleet tripled its rate, %s.\n", need(h.Heatwave))
+}
+
+// describeWork lists the kinds of work that take a hundredth of a node's cores or more, the largest first.
+func describeWork(work map[string]float64) string {
+	var parts []string
+	for _, kind := range slices.SortedFunc(maps.Keys(work), func(a, b string) int { return cmp.Or(cmp.Compare(work[b], work[a]), cmp.Compare(a, b)) }) {
+		if work[kind] >= 0.01 {
+			parts = append(parts, fmt.Sprintf("%s %.0f%%", kind, 100*work[kind]))
+		}
+	}
+	return cmp.Or(strings.Join(parts, ", "), "next to none")
 }

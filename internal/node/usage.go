@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ type gauges struct {
 	router atomic.Pointer[Router]
 	// The time that background work had taken at the last report, and when that was.
 	background, reported time.Duration
+	work                 workMeter
 }
 
 // Router is what a node's router has to tell control.
@@ -30,6 +32,7 @@ func (n *Node) measure(report *cluster.Report) {
 	if router := g.router.Load(); router != nil {
 		report.Lines, report.Problems = (*router).Lines(), append(report.Problems, (*router).Problems()...)
 	}
+	report.Usage.Work = g.work.read(n.Agent.Scheduler, now)
 	if n.Host == nil {
 		return
 	}
@@ -40,4 +43,41 @@ func (n *Node) measure(report *cluster.Report) {
 	used := stats[admit.Flush].Used + stats[admit.CatchUp].Used + stats[admit.Upkeep].Used
 	report.Usage.Background = float64(used-g.background) / float64(now-g.reported) / float64(n.Agent.Scheduler.Cores())
 	g.background, g.reported = used, now
+}
+
+// workSpan is about how far back a report's Work looks. Flushes and seals come in bursts, which it has to outlast.
+const workSpan = 2 * time.Minute
+
+// workMeter averages the scheduler's counts.
+type workMeter struct {
+	begun     bool
+	since, at time.Duration
+	counts    [cluster.WorkKinds]time.Duration
+	all       time.Duration
+	shares    [cluster.WorkKinds]float64
+}
+
+func (m *workMeter) read(scheduler *admit.Scheduler, now time.Duration) (work cluster.Work) {
+	var counts [cluster.WorkKinds]time.Duration
+	live, idle, all := scheduler.Totals()
+	counts[cluster.LiveWork], counts[cluster.OutsideWork] = live, all-idle-live
+	for class, stats := range scheduler.Stats() {
+		counts[class] = stats.Used
+		counts[cluster.OutsideWork] -= stats.Used
+	}
+	if !m.begun {
+		m.begun, m.since, m.at = true, now, now
+		m.counts, m.all = counts, all
+	}
+	if all > m.all {
+		weight := min(1, float64(now-m.at)/float64(min(now-m.since, workSpan)))
+		for kind, count := range counts {
+			m.shares[kind] += weight * (float64(count-m.counts[kind])/float64(all-m.all) - m.shares[kind])
+		}
+		m.at, m.counts, m.all = now, counts, all
+	}
+	for kind, share := range m.shares {
+		work[kind] = uint32(math.Ceil(1000 * min(max(share, 0), 1)))
+	}
+	return work
 }

@@ -76,6 +76,7 @@ type Usage struct {
 	Background               float64 // the part of CPU that went to work which gives way to live writes
 	Stolen                   float64 // the part of CPU that a hypervisor gave to other guests
 	Meters                   float64 // how full a store's table of meters is; at 1, new meters only trickle in
+	Work                     Work    `json:"-"`
 	MemoryBytes, MemoryLimit int64
 	DiskFree, DiskTotal      int64
 }

@@ -42,7 +42,7 @@ func TestReportsSurviveEncodingAndNoPartOfOnePasses(t *testing.T) {
 func TestAClusterOfTheBaseFormatGetsReportsThatItsProgramsKnow(t *testing.T) {
 	sent := randomReport(1)
 	data := sent.Encode(BaseFormat)
-	sent.Usage.Stolen, sent.Usage.Meters = 0, 0
+	sent.Usage.Stolen, sent.Usage.Meters, sent.Usage.Work = 0, 0, Work{}
 	got, err := DecodeReport(data)
 	if diff := cmp.Diff(sent, got, cmpopts.EquateEmpty()); data[0] != 4 || err != nil || diff != "" {
 		t.Fatalf("version %d: %v\n%s", data[0], err, diff)

@@ -92,6 +92,9 @@ func (r *Report) code(c *coder) {
 	if c.version > baseReportVersion {
 		c.float(&r.Usage.Stolen)
 		c.float(&r.Usage.Meters)
+		for kind := range r.Usage.Work {
+			numbers(c, &r.Usage.Work[kind])
+		}
 	}
 }
 

@@ -74,7 +74,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 			State: stateOf(view, n, reports[n.Name], holding[n.Name], behind[n.Name]),
 		}
 		if report := reports[n.Name]; report != nil {
-			node.PointsApplied = report.PointsApplied
+			node.PointsApplied, node.Work = report.PointsApplied, report.Usage.Work.Shares()
 		} else if awaited[n.Name] != nil {
 			node.State = cluster.Unknown
 		}
@@ -83,12 +83,23 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
+	status.Headroom = headroomOf(view, reports)
 	maps.Copy(reports, awaited)
 	status.Problems = slices.Concat(l.historyProblems(), lossProblems(view), orderProblems(view), moveProblems(view), problemsOf(view, reports))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status.Rates, status.Problems = l.planner.Rates(), append(status.Problems, l.planner.Problems()...)
 	return status, nil
+}
+
+func headroomOf(view *cluster.View, reports map[string]*cluster.Report) *cluster.Headroom {
+	var serving []*cluster.Report
+	for _, n := range view.Nodes {
+		if report := reports[n.Name]; report != nil && !n.Retiring {
+			serving = append(serving, report)
+		}
+	}
+	return cluster.HeadroomOf(serving)
 }
 
 // awaited returns an empty report for each node that a new leader has not heard from, and may not count as down yet.

@@ -52,13 +52,13 @@ func (s *coldScan) wait(read func()) { s.reader.Load().awaitCold(read) }
 // readAheadNeed is how much read-ahead a scan needs and how much it can use.
 type readAheadNeed struct {
 	least, most int
-	large       bool
+	many        bool // the call takes turns, so it may hold its memory for long
 }
 
 // awaitFetch has the call that read the scan last pay for a read, which may be one ahead for the next page.
 func (s *coldScan) awaitFetch(bytes int64) { s.payer.Load().awaitFetch(bytes) }
 
-// readAhead is the memory of the cold scans of small answers, or of large ones.
+// readAhead is the memory of the cold scans of queries for a few meters, or of the calls that take turns.
 type readAhead struct {
 	queue
 	budget  *admit.Budget
@@ -74,17 +74,17 @@ func (r *readAhead) offer(a readAheadNeed) int {
 
 // coldScans grants read-ahead, and keeps scans between pages.
 type coldScans struct {
-	small, large readAhead
+	few, many readAhead
 
 	mu   sync.Mutex
 	kept []*coldScan // oldest first
 }
 
 func (c *coldScans) memoryFor(a readAheadNeed) *readAhead {
-	if a.large {
-		return &c.large
+	if a.many {
+		return &c.many
 	}
-	return &c.small
+	return &c.few
 }
 
 // grant waits until the scan has its read-ahead. Kept scans are closed to make room.
@@ -95,7 +95,7 @@ func (c *coldScans) grant(s *coldScan, a readAheadNeed, call *Call) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		bytes := from.offer(a)
-		for ; !from.budget.Take(admit.Nobody, int64(bytes), 0); bytes = from.offer(a) {
+		for ; !from.budget.Try(int64(bytes)); bytes = from.offer(a) {
 			if !c.makeRoom(from) {
 				return false
 			}
@@ -111,7 +111,7 @@ func (c *coldScans) makeRoom(in *readAhead) bool {
 	victim := -1
 	for i, s := range c.kept {
 		// Answers take turns, so the scan that was kept last is the last to be wanted again.
-		if s.from == in || in == &c.small {
+		if s.from == in || in == &c.few {
 			if victim = i; s.ticks >= staleTicks {
 				break
 			}
@@ -156,8 +156,8 @@ func (c *coldScans) change(edit func()) {
 	c.mu.Lock()
 	edit()
 	c.mu.Unlock()
-	c.small.changed()
-	c.large.changed()
+	c.few.changed()
+	c.many.changed()
 }
 
 // resume returns the scan that was kept under a key, or nil. One whose read-ahead is far from its share by now is closed.
@@ -193,7 +193,7 @@ func (c *coldScans) age() {
 func (c *coldScans) any() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.small.holders+c.large.holders > 0
+	return c.few.holders+c.many.holders > 0
 }
 
 // budgeted is a page's Source, whose cold scans wait for their read-ahead.
@@ -243,7 +243,7 @@ func (p *pager) storedPerRow() int {
 
 // readAheadNeed returns how much read-ahead the page's cold scan needs, and can use, to read sel.
 func (p *pager) readAheadNeed(sel point.Selector) readAheadNeed {
-	a := readAheadNeed{least: max(1, p.src.ColdReadAhead(sel)), most: mostReadAhead, large: p.req.large}
+	a := readAheadNeed{least: max(1, p.src.ColdReadAhead(sel)), most: mostReadAhead, many: p.envelope.takesTurns()}
 	if listed := len(p.req.sel.Meters); listed > 0 {
 		a.most = min(a.most, 2*listed*a.least)
 	} else if p.req.resume.meter == "" {

@@ -134,7 +134,7 @@ func (f *fetcher) fill() {
 		case p.fetching:
 		case f.ownUsed+bytes <= f.own && (i == 0 || p.held+bytes <= f.share()):
 			f.start(p, f.charge(room{bytes: bytes}))
-		case bytes <= credit && f.answer.reader.shares.ahead.Take(admit.Nobody, int64(bytes), 0):
+		case bytes <= credit && f.answer.reader.shares.ahead.Try(int64(bytes)):
 			credit -= bytes
 			f.start(p, f.charge(room{bytes, true}))
 		}

@@ -5,30 +5,23 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
-	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-func TestAStoreRefusesSmallCallsOnlyWhileThoseWaitLongForTheProcessor(t *testing.T) {
+func TestAStoreRefusesSmallCallsOnlyWhileItHoldsAsManyAsItMay(t *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
-		fullCore := admit.NewScheduler(w, admit.Machine{Cores: 1})
-		server := query.NewServer(w, fullCore)
-		w.Sleep(time.Second)
-		for range 1300 {
-			w.Go(func() {
-				defer fullCore.Begin(admit.Query, time.Second).End()
-				w.Sleep(time.Millisecond)
-			})
+		server, held := query.NewServer(w, nil), []*query.Call(nil)
+		var refusal error
+		for refusal == nil {
+			held = append(held, server.Admit(query.SmallCall(w.Rand()), func(_ []byte, err error) { refusal = err }))
 		}
-		for id, want := range []rpc.Code{0, rpc.Overloaded, rpc.Overloaded, rpc.Overloaded, 0, 0} {
-			w.Sleep(300 * time.Millisecond)
-			var got rpc.Code
-			server.Admit(query.SmallCall(uint64(id)), func(_ []byte, err error) { got = rpc.CodeOf(err) })
-			if large := server.Admit(query.LargeCall(uint64(100+id), 0), func([]byte, error) {}); got != want || large == nil {
-				t.Errorf("at %v a small call got %v, and a large one %v", w.Elapsed(), got, large != nil)
-			}
+		if large := server.Admit(query.LargeCall(w.Rand(), 0), func([]byte, error) {}); len(held) != 257 || rpc.CodeOf(refusal) != rpc.Overloaded || large == nil {
+			t.Errorf("small call %d got %v, and a large one %v", len(held), refusal, large != nil)
+		}
+		if held[0].Finish(nil, nil); server.Admit(query.SmallCall(w.Rand()), func([]byte, error) {}) == nil {
+			t.Error("a small call is refused after another has ended")
 		}
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -32,10 +33,13 @@ type labelStore struct {
 	labelTurns *sched.Semaphore
 }
 
-func newLabelStore(rt sched.Runtime, cacheBytes int64) labelStore {
+func newLabelStore(rt sched.Runtime, caches *admit.Budget) labelStore {
+	const share = 0.5
+	cache := labels.NewCache(0)
+	cache.Within(caches, share)
 	return labelStore{
 		func(labels.Version) (*labels.File, error) { return nil, errMalformed },
-		labels.NewCache(cacheBytes), sched.NewSemaphore(rt, labelFetches),
+		cache, sched.NewSemaphore(rt, labelFetches),
 	}
 }
 

@@ -150,10 +150,10 @@ func (m pageMaker) make(req *request, until position) (page, error) {
 // Such reads can cost ten times what the page itself does, and other tasks make them. Uncounted they would pass for live work, and
 // hundreds of them would be ready to run before any write or small query.
 func (c *Call) awaitFetch(bytes int64) {
-	// These are about what a store takes to ask, and to check and sort what comes.
-	const readTime, megabyteTime = 50 * time.Microsecond, 2 * time.Millisecond
+	// This is about what a store takes to receive and check the bytes. The Job's own end pays for the request.
+	const megabyteTime = time.Millisecond
 	job := c.beginJob()
-	job.Charge(readTime + time.Duration(bytes)*megabyteTime>>20)
+	job.Charge(time.Duration(bytes) * megabyteTime >> 20)
 	job.End()
 	c.fetching.Add(int64(job.Ran()))
 }

@@ -16,8 +16,6 @@ const (
 	// A store holds maxCalls calls of each class, and half as many small cold ones. Lists and large answers that have begun take
 	// little until their turn, and are refused only at maxQueuedCalls.
 	maxCalls, maxQueuedCalls = 256, 2048
-	// It also refuses calls for a few meters while those wait over maxQueryWait for the processor.
-	maxQueryWait = 500 * time.Millisecond
 	// A store makes at most largePages pages of each class of large answers at once on each core, and as many of hot lists. A cold
 	// list mostly waits for the bucket, so it makes coldLists of those.
 	largePages, coldLists = 4, 8
@@ -76,9 +74,9 @@ func NewServer(rt sched.Runtime, scheduler *admit.Scheduler) *Server {
 func (s *Server) Within(memory *admit.Memory) {
 	s.sums = memory.Pages.Part("sums", 0, 0.4)
 	ahead := memory.Pages.Part("read_ahead", memory.Pages.FloorShare(), 0.27)
-	s.coldScans.small.budget = ahead.Part("small", ahead.FloorShare()/4, 1)
-	s.coldScans.large.budget = ahead.Part("large", 0, 0.75)
-	s.labelStore = newLabelStore(s.rt, memory.Caches.Ceiling()/2)
+	s.coldScans.few.budget = ahead.Part("few", ahead.FloorShare()/4, 1)
+	s.coldScans.many.budget = ahead.Part("many", 0, 0.75)
+	s.labelStore = newLabelStore(s.rt, memory.Caches)
 }
 
 // Call is an admitted request for one page.
@@ -126,7 +124,7 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 	case known != nil:
 		known.replies, known.quietTicks = append(known.replies, reply), 0
 		s.mu.Unlock()
-	case s.running[e.class] >= e.mostCalls(), !e.takesTurns() && s.scheduler.QueryWait() > maxQueryWait:
+	case s.running[e.class] >= e.mostCalls():
 		err = s.refusal(e.class)
 		s.mu.Unlock()
 		reply(nil, err)
@@ -249,7 +247,7 @@ func (c *Call) hold(bytes int) bool {
 	if c.held.Add(int64(bytes)) <= ownStepMemory {
 		return true
 	}
-	if !c.sums.Take(admit.Nobody, int64(bytes), 0) {
+	if !c.sums.Try(int64(bytes)) {
 		return false
 	}
 	c.shared.Add(int64(bytes))

@@ -47,9 +47,9 @@ type shares struct {
 func newShares(all *admit.Budget) *shares {
 	// Nothing else can take the room for one whole answer, so the first that waits for it always gets it.
 	const wholeShare = 0.3
-	s := &shares{whole: all.Part("whole", 0, wholeShare), usual: all.Part("usual", min(all.FloorShare(), 1-wholeShare), 1-wholeShare)}
+	s := &shares{whole: all.Part("whole", 0, wholeShare), usual: all.Part("usual", all.FloorShare(), 1-wholeShare)}
 	part := func(name string, ofFloor, ceiling float64) *admit.Budget {
-		return s.usual.Part(name, min(ofFloor*s.usual.FloorShare(), ceiling), ceiling)
+		return s.usual.Part(name, ofFloor*s.usual.FloorShare(), ceiling)
 	}
 	for size, ceiling := range [sizes]float64{small: 0.3, listing: 0.2, middling: 0.2, bulk: 0.35} {
 		name := [sizes]string{"small", "list", "middling", "bulk"}[size]

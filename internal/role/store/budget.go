@@ -98,7 +98,10 @@ func (s *Store) describeBudget(report *cluster.Report) {
 	s.budget.memory.Store(memory - min(fixedBytes, memory/3))
 	awake := s.host.BulkAwake()
 	s.budget.awake.Store(awake)
-	forWindows, dormant := int64(windowShare*float64(s.budget.memory.Load())), max(0, awake-s.shared.MeterBytes())
+	// While reads hold much, points are flushed sooner. While the hot tier does, reads wait and caches shrink.
+	dormant := max(0, awake-s.shared.MeterBytes())
+	left := s.agent.Memory.Hot.Set(s.shared.WindowBytes() + dormant/3)
+	forWindows := min(left, int64(windowShare*float64(s.budget.memory.Load())))
 	s.shared.LimitMemory(max(forWindows-dormant/3, forWindows/2))
 	s.shared.LimitMeterBytes(int64(peakShare * float64(s.budget.memory.Load())))
 	report.Usage.Meters = s.metersFill(meterShare)

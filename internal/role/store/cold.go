@@ -20,7 +20,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-const coldCacheBytes = 128 << 20
+// coldCacheShare is the part of a store's caches that is for the indexes of the cold tier.
+const coldCacheShare = 0.25
 
 // coldSide is what a Store's groups share of the cold tier. It is unused while the cluster has no cold URL.
 type coldSide struct {
@@ -32,7 +33,8 @@ type coldSide struct {
 
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
 	current := &currentBucket{url: func() string { return s.agent.View().Settings.ColdURL }, open: openBucket}
-	s.tier = cold.NewTier(s.rt, current, coldCacheBytes)
+	s.tier = cold.NewTier(s.rt, current, 0)
+	s.tier.CacheWithin(s.agent.Memory.Caches, coldCacheShare)
 	s.tier.Cores = s.host.Scheduler.Cores()
 	s.tier.Former = func() string { return s.agent.View().FormerColdURL }
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}

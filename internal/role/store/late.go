@@ -61,6 +61,7 @@ type lateCall struct {
 	attempts   int // the flights of it that have failed
 	// The points before first have their outcomes. The batch that has the call goes from there up to next.
 	first, next int
+	held        bool // it has been granted its memory
 }
 
 // size returns about how many bytes the call's ids and values have.
@@ -76,8 +77,9 @@ func pointsIn(calls []*lateCall) (points int) {
 // offerLate admits a call, which is then answered exactly once. newest is the latest timestamp of its late points. The call joins the
 // queue only once the floor has passed that, so it holds up no other. offerLate neither blocks nor calls the replica.
 func (m *machine) offerLate(c *lateCall, newest int64) {
+	c.held = m.poster.admit(c, m.store.rt) && m.store.lateCalls.Take(admit.Nobody, int64(c.size()), 0)
 	switch {
-	case !m.poster.admit(c, m.store.rt):
+	case !c.held:
 		m.answerLate([]*lateCall{c}, errLateBusy)
 	case newest < m.engine.Floor():
 		m.queueLate(c)
@@ -221,6 +223,10 @@ func (m *machine) answerLate(calls []*lateCall, err error) {
 		retry = point.Overloaded
 	}
 	for i, c := range calls {
+		if c.held {
+			c.held = false
+			m.store.lateCalls.Give(admit.Nobody, int64(c.size()))
+		}
 		switch late := []byte{byte(point.TooOld)}; {
 		case err == nil && allAccepted(c.outcomes):
 			c.answer(grants[i], nil, nil)

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/store/purge"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -38,12 +39,13 @@ type Store struct {
 	shared  *hot.Shared
 	coldSide
 
-	budget   budget
-	pacer    *pacer
-	checking *sched.Semaphore // bytes of writes that wait for a newer view, or for other groups
-	silent   sync.Map         // maps each askee that does not answer to an *atomic.Bool, which is set while it is being asked
-	pages    *query.Server
-	staging  *staging
+	budget    budget
+	pacer     *pacer
+	checking  *admit.Budget // for writes that wait for a newer view, or for other groups
+	lateCalls *admit.Budget // for those that wait to be posted
+	silent    sync.Map      // maps each askee that does not answer to an *atomic.Bool, which is set while it is being asked
+	pages     *query.Server
+	staging   *staging
 }
 
 // New returns a Store, which serves requests as soon as the host runs its replicas.
@@ -56,10 +58,12 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	rt := agent.Runtime
 	s := &Store{
 		rt: rt, log: agent.Log, agent: agent, host: host, pledges: pledges, shared: hot.NewShared(),
-		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
+		pages: query.NewServer(rt, host.Scheduler),
 	}
 	s.pages.Within(agent.Memory)
 	s.shared.CacheIn(agent.Memory.Caches)
+	upkeep := agent.Memory.Upkeep
+	s.checking, s.lateCalls = upkeep.Part("unsure_writes", upkeep.FloorShare()/4, 0.1), upkeep.Part("late_writes", upkeep.FloorShare()/2, 0.4)
 	s.pacer = newPacer(host.Scheduler.Cores())
 	s.startColdSide(openBucket)
 	s.pages.BucketProgress = s.tier.Answered

@@ -15,11 +15,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 const (
-	maxCheckingBytes = 64 << 20
 	// callBytes is what a write counts for beside its points.
 	callBytes = 4 << 10
 	// viewWait is how long a write may wait for this node's view to catch up with the router's.
@@ -60,9 +60,9 @@ func (s *Store) serveWrite(req *rpc.Request) {
 	size, unsure := int64(len(req.Body)+w.points.Size()+callBytes), rpc.CodeOf(err) == rpc.Unsure
 	waits := unsure || err == nil && !w.allLate && len(w.questions(s.agent.View())) > 0
 	switch {
-	case waits && s.checking.Acquire(size, 0):
+	case waits && s.checking.Take(admit.Nobody, size, 0):
 		s.rt.Go(func() {
-			defer s.checking.Release(size)
+			defer s.checking.Give(admit.Nobody, size)
 			s.conclude(w, s.await(w))
 		})
 	case unsure:

@@ -37,8 +37,8 @@ type Budget struct {
 	own       int64 // held directly, and not through a part
 	committed int64 // own, plus the claim of each part
 	held      map[Owner]int64
-	waiting   []*Request // in order of arrival
-	refusals  int64
+	waiting   []*Request        // in order of arrival
+	reclaim   func(bytes int64) // may be nil
 }
 
 type tree struct {
@@ -46,6 +46,7 @@ type tree struct {
 
 	mu      sync.Mutex
 	awaited []*Budget // those with Requests that wait
+	caches  []*Budget // those that can be reclaimed
 }
 
 // NewBudget returns the root of a tree. Its unit need not be bytes: a Budget of n also shares n turns among owners.
@@ -53,13 +54,13 @@ func NewBudget(rt sched.Runtime, name string, size int64) *Budget {
 	return &Budget{tree: &tree{rt: rt}, name: name, ceiling: size, held: map[Owner]int64{}}
 }
 
-// Part adds a Budget below this one. Its floor and its ceiling are fractions of this one's ceiling.
+// Part adds a Budget below this one. Its floor and its ceiling are fractions of this one's ceiling, and the floor stops at the ceiling.
 func (b *Budget) Part(name string, floor, ceiling float64) *Budget {
-	if floor < 0 || floor > ceiling || ceiling > 1 {
+	if floor < 0 || ceiling <= 0 || ceiling > 1 {
 		panic(fmt.Sprintf("admit: part %s has a floor of %v and a ceiling of %v", name, floor, ceiling))
 	}
 	part := &Budget{tree: b.tree, parent: b, name: name, held: map[Owner]int64{}}
-	part.floor = int64(floor * float64(b.ceiling))
+	part.floor = int64(min(floor, ceiling) * float64(b.ceiling))
 	part.ceiling = int64(ceiling * float64(b.ceiling))
 	b.tree.mu.Lock()
 	defer b.tree.mu.Unlock()
@@ -95,6 +96,17 @@ func (b *Budget) Take(owner Owner, bytes int64, wait time.Duration) bool {
 	return r.Wait(wait) || r.Withdraw()
 }
 
+// Try is Take for Nobody, with no wait. It is for a caller that can do without, or make room.
+func (b *Budget) Try(bytes int64) bool {
+	b.tree.mu.Lock()
+	defer b.tree.mu.Unlock()
+	fits := len(b.waiting) == 0 && bytes <= b.free()
+	if fits {
+		b.add(Nobody, bytes)
+	}
+	return fits
+}
+
 // Give returns bytes that the owner took, or was charged.
 func (b *Budget) Give(owner Owner, bytes int64) { b.Charge(owner, -bytes) }
 
@@ -112,15 +124,42 @@ func (b *Budget) Charge(owner Owner, bytes int64) {
 }
 
 // Set states how much Nobody holds. It is for memory that is measured from time to time, and whose user keeps within the result:
-// the most that it may hold, given what the rest of the tree holds now.
+// the most that it may hold, given what the rest of the tree holds now. Caches do not count against that, and shrink as it grows.
 func (b *Budget) Set(bytes int64) (most int64) {
+	most, excess, caches := b.set(bytes)
+	for _, cache := range caches {
+		if used := cache.Used(); excess > 0 && used > 0 {
+			cache.reclaim(min(excess, used))
+			excess -= used - cache.Used()
+		}
+	}
+	return most
+}
+
+func (b *Budget) set(bytes int64) (most, excess int64, caches []*Budget) {
+	t := b.tree
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	b.add(Nobody, -b.held[Nobody])
+	free := b.free()
+	for _, cache := range t.caches {
+		cache.commit(-cache.own)
+	}
+	most = b.free()
+	for _, cache := range t.caches {
+		cache.commit(cache.own)
+	}
+	b.add(Nobody, bytes)
+	t.grant()
+	return most, min(bytes, most) - free, t.caches
+}
+
+// Reclaim makes the Budget that of a cache. The function must give back at least so many bytes if it can, and must not wait.
+func (b *Budget) Reclaim(giveBack func(bytes int64)) {
 	b.tree.mu.Lock()
 	defer b.tree.mu.Unlock()
-	b.add(Nobody, -b.held[Nobody])
-	most = b.free()
-	b.add(Nobody, bytes)
-	b.tree.grant()
-	return most
+	b.reclaim = giveBack
+	b.tree.caches = append(b.tree.caches, b)
 }
 
 // claim is what the Budget counts for in its parent.
@@ -167,10 +206,9 @@ func (b *Budget) used() int64 {
 
 // BudgetStats describes one Budget.
 type BudgetStats struct {
-	Name                 string // its path from the Budget that was asked, such as "queries/large"
-	Floor, Ceiling, Used int64
-	Waiting              int   // Requests
-	Refusals             int64 // Requests that were withdrawn
+	Name          string // its path from the Budget that was asked, such as "queries/large"
+	Ceiling, Used int64
+	Waiting       int // Requests
 }
 
 // Stats describes all the Budgets below this one, each before its own parts.
@@ -183,7 +221,7 @@ func (b *Budget) Stats() []BudgetStats {
 func (b *Budget) appendStats(stats []BudgetStats, prefix string) []BudgetStats {
 	for _, part := range b.parts {
 		name := prefix + part.name
-		stats = append(stats, BudgetStats{name, part.floor, part.ceiling, part.used(), len(part.waiting), part.refusals})
+		stats = append(stats, BudgetStats{name, part.ceiling, part.used(), len(part.waiting)})
 		stats = part.appendStats(stats, name+"/")
 	}
 	return stats
@@ -227,7 +265,6 @@ func (r *Request) Withdraw() (granted bool) {
 	defer b.tree.mu.Unlock()
 	if !r.granted {
 		b.waiting = without(b.waiting, r)
-		b.refusals++
 		b.tree.grant() // it may have held up smaller ones
 	}
 	return r.granted

@@ -56,6 +56,20 @@ func TestAFloorHoldsWhileAnotherPartIsChargedPastTheLimit(t *testing.T) {
 	})
 }
 
+func TestACacheGivesWayToMemoryThatIsMeasured(t *testing.T) {
+	simulate(t, func(w *sim.World) {
+		all := admit.NewBudget(w, "all", 100)
+		measured, cache := all.Part("measured", 0, 1), all.Part("caches", 0.1, 0.5).Part("cache", 0, 1)
+		cache.Reclaim(func(bytes int64) { cache.Give(admit.Nobody, bytes) })
+		fill(cache, admit.Nobody)
+		for _, want := range []struct{ set, cached int64 }{{50, 50}, {70, 30}, {200, 10}, {0, 10}} {
+			if most := measured.Set(want.set); most != 90 || cache.Used() != want.cached {
+				t.Errorf("at %d, the measured part may hold %d, and the cache holds %d; want 90 and %d", want.set, most, cache.Used(), want.cached)
+			}
+		}
+	})
+}
+
 func TestOwnersComeToEqualSharesAndLeaveRoomForANewcomer(t *testing.T) {
 	simulate(t, func(w *sim.World) {
 		b := admit.NewBudget(w, "all", 1000)

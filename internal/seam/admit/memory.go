@@ -13,6 +13,8 @@ const (
 	// Of the rest, these parts are granted. A store leaves the remainder to the page cache and to garbage. All of a router's memory
 	// is on the collected heap, so it leaves more.
 	storeGranted, routerGranted = 0.875, 0.65
+	// mostForReads is enough for a hundred bulk reads. More at once would only make each of them slower.
+	mostForReads = 1 << 30
 )
 
 // Memory is the top of a process's tree of Budgets. Each user divides its own further.
@@ -23,7 +25,7 @@ type Memory struct {
 	Hot    *Budget // the meters, and the points that wait for a flush
 	Pages  *Budget // reads in progress
 	Caches *Budget // what can be read again
-	Upkeep *Budget // sealing, going cold, late points and imports
+	Upkeep *Budget // writes that wait at a store, such as late points
 
 	// A router uses these, and a store that exports uses the second.
 	Writes  *Budget // requests, from their first byte to their answer
@@ -47,13 +49,16 @@ func NewMemory(rt sched.Runtime, limit int64, store, router bool) *Memory {
 	if store {
 		routerCeiling = 0.25
 	}
+	forReads := func(name string, floor, ceiling float64) *Budget {
+		return all.Part(name, floor, min(ceiling, mostForReads/float64(all.Ceiling())))
+	}
 	return &Memory{
 		All:     all,
 		Hot:     all.Part("hot", 0, 1),
-		Pages:   all.Part("pages", storeFloor, 0.2),
+		Pages:   forReads("pages", storeFloor, 0.2),
 		Caches:  all.Part("caches", storeFloor, 0.15),
 		Upkeep:  all.Part("upkeep", storeFloor, 0.2),
 		Writes:  all.Part("writes", routerFloor, routerCeiling),
-		Queries: all.Part("queries", max(routerFloor, storeFloor), routerCeiling),
+		Queries: forReads("queries", max(routerFloor, storeFloor), routerCeiling),
 	}
 }

@@ -83,19 +83,6 @@ func (s *Scheduler) SpareNow() float64 {
 	return min(1, s.ledger.spareNow)
 }
 
-// QueryWait returns how long the small query whose slice is next has been waiting for it.
-func (s *Scheduler) QueryWait() time.Duration {
-	if s == nil {
-		return 0
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if waiting := s.queues[Query].waiting; len(waiting) > 0 {
-		return s.rt.Elapsed() - waiting[0].since
-	}
-	return 0
-}
-
 // ClassStats describes the work of one class.
 type ClassStats struct {
 	Used    time.Duration // its processor time so far
@@ -127,6 +114,18 @@ func (s *Scheduler) stepAside(j *Job, now time.Duration) bool {
 	j.queue.active--
 	s.wakeFirst(now)
 	return true
+}
+
+// Totals returns the processor time so far of live work, and how long the cores have been idle, and could have worked.
+func (s *Scheduler) Totals() (live, idle, all time.Duration) {
+	if s == nil || s.machine.Idle == nil {
+		return 0, 0, 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := &s.ledger
+	s.readLedger(s.rt.Elapsed())
+	return l.live, l.idle, time.Duration(float64(l.countedAt) * s.machine.capacity())
 }
 
 // The methods below need the mutex.

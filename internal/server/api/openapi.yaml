@@ -1043,6 +1043,15 @@ components:
         dropping: *dropping
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         time: {type: string, format: date-time, description: Cluster time}
+        headroom:
+          type: object
+          description: How busy the busiest node is, and would be after the loss of a zone or while a quarter of the fleet triples its rate
+          additionalProperties: false
+          required: [now, heatwave]
+          properties:
+            now: &outlook {type: object, additionalProperties: false, required: [node, busy, borne], properties: {node: *text, busy: {type: number}, borne: *flag}}
+            zone_lost: *outlook
+            heatwave: *outlook
         cold_before: {type: string, format: date-time, description: "Where cold time ends, if that is within a hot retention that was lengthened"}
         problems: {type: array, items: {type: object, required: [kind, message], properties: {kind: *text, message: *text}}}
     Node:
@@ -1059,6 +1068,7 @@ components:
         state: {type: string, enum: [up, down, catching_up, retiring, retired, unknown]}
         control_leader: *flag
         points_applied: *integer
+        work: {type: object, additionalProperties: {type: number}, description: The part of its cores that each kind of work has taken in about the last two minutes}
     TokenGrant:
       type: object
       additionalProperties: false

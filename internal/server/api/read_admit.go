@@ -76,7 +76,7 @@ func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), h
 func (g formGate) take(bytes int64) bool {
 	const poll = 20 * time.Millisecond
 	wanted := max(bytes, min(2*bytes, g.memory.Ceiling()))
-	for deadline := time.Now().Add(formWait); !g.memory.Take(admit.Nobody, wanted, 0); time.Sleep(poll) {
+	for deadline := time.Now().Add(formWait); !g.memory.Try(wanted); time.Sleep(poll) {
 		if time.Now().After(deadline) {
 			return false
 		}

@@ -23,6 +23,9 @@ func StatusRoutes(current func() (*cluster.Status, error), latest func() *cluste
 		if view.Formed() {
 			answer["front"] = map[string]any{"groups": len(view.Front()), "all_groups": len(view.Groups) - 1, "stores": view.FrontStores()}
 		}
+		if status.Headroom != nil {
+			answer["headroom"] = status.Headroom
+		}
 		if len(view.Settings.Dropping) > 0 {
 			answer["dropping"] = view.Settings.Dropping
 		}

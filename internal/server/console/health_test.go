@@ -23,6 +23,9 @@ func TestThePageClaimsNoMoreThanControlKnows(t *testing.T) {
 		p.do(chromedp.EmulateViewport(375, 740))
 		p.expect(`document.documentElement.scrollWidth <= 375`, "true")
 	})
+	p.step("the headroom names the busiest node", func(p page) {
+		p.expect(`/busiest node, \w+, needs \d+% .* zone were lost, \w+ would need \d+%.* tripled/.test(headroom.textContent)`, "true")
+	})
 	p.step("a short history shows only a rise within it", func(p page) {
 		// The load is 300. The history began in the same heatwave, in a backlog, or before the heatwave.
 		for early, want := range map[int]string{300: "–", 1500: "–", 100: "≈×3.0"} {

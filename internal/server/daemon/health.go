@@ -18,6 +18,7 @@ func healthMetrics(m metrics, n *node.Node) {
 	if n.Agent.Identity.Has(cluster.Control) && n.Agent.View().Formed() {
 		if status, err := n.Status(); err == nil {
 			problems = status.Problems
+			headroomMetrics(m, status.Headroom)
 		}
 	}
 	m.gauge("health", "The worst problem that this node knows of: 0 for none, 1 for degraded, 2 for failing.", int64(cluster.HealthOf(problems)))
@@ -29,6 +30,17 @@ func healthMetrics(m metrics, n *node.Node) {
 			}
 		}
 		m.add(prometheus.GaugeValue, "problem", "What the problems of a kind do to the cluster's health, on the same scale.", float64(worst), prometheus.Labels{"kind": kind})
+	}
+}
+
+func headroomMetrics(m metrics, h *cluster.Headroom) {
+	if h == nil {
+		return
+	}
+	for event, outlook := range map[string]*cluster.Outlook{"now": &h.Now, "zone_lost": h.ZoneLost, "heatwave": &h.Heatwave} {
+		if outlook != nil {
+			m.add(prometheus.GaugeValue, "needed_cores_ratio", "The part of its cores that the busiest node would need.", outlook.Busy, prometheus.Labels{"case": event})
+		}
 	}
 }
 

@@ -128,10 +128,19 @@ func storeMetrics(m metrics, s store.Stats) {
 	m.counter("cold_reads", "Range reads of the cold tier, by queries, merges and the scrub.", s.ColdReads)
 }
 
-func schedulerMetrics(m metrics, stats [admit.Classes]admit.ClassStats) {
-	for class, s := range stats {
+func admissionMetrics(m metrics, scheduler *admit.Scheduler, memory *admit.Memory) {
+	live, _, _ := scheduler.Totals()
+	m.add(prometheus.CounterValue, "live_seconds_total", "Processor time of writes, the log and the network, within the process.", live.Seconds(), nil)
+	m.add(prometheus.GaugeValue, "spare_ratio", "The part of the cores that more live work could have had in the last second.", scheduler.Spare(), nil)
+	for _, b := range memory.All.Stats() {
+		labels := prometheus.Labels{"budget": b.Name}
+		m.add(prometheus.GaugeValue, "budget_bytes", "Memory that a budget has granted.", float64(b.Used), labels)
+		m.add(prometheus.GaugeValue, "budget_ceiling_bytes", "The most that a budget can grant.", float64(b.Ceiling), labels)
+		m.add(prometheus.GaugeValue, "budget_waiting", "Requests that wait for a budget's memory.", float64(b.Waiting), labels)
+	}
+	for class, s := range scheduler.Stats() {
 		labels := prometheus.Labels{"class": admit.Class(class).String()}
-		m.add(prometheus.CounterValue, "work_seconds_total", "Time granted to work other than live writes, by class.", s.Used.Seconds(), labels)
+		m.add(prometheus.CounterValue, "work_seconds_total", "Processor time of work other than live writes, by class.", s.Used.Seconds(), labels)
 		m.add(prometheus.GaugeValue, "work_arrears_seconds", "How far the latest job of a class is overdue.", s.Arrears.Seconds(), labels)
 	}
 }

@@ -152,6 +152,7 @@ func (p *process) startNode(ctx context.Context, config NodeConfig) (*node.Node,
 func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []api.Route {
 	p.collect(func(m metrics) { nodeMetrics(m, n) })
 	p.collect(func(m metrics) { healthMetrics(m, n) })
+	p.collect(func(m metrics) { admissionMetrics(m, n.Agent.Scheduler, n.Agent.Memory) })
 	ready := func() error { return cmp.Or(door.ready(), n.Ready()) }
 	routes := slices.Concat(api.ProcessRoutes(ready, p.registry),
 		api.StatusRoutes(n.Status, n.Agent.View), api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
@@ -162,7 +163,6 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	}
 	if n.Store != nil {
 		p.collect(func(m metrics) { storeMetrics(m, n.Store.Stats()) })
-		p.collect(func(m metrics) { schedulerMetrics(m, n.Host.Scheduler.Stats()) })
 		routes = append(routes, p.queries.Track(api.ReplicaRoutes(n.Agent.Memory.Pages, n.Store.ReplicaScan, n.Agent.View))...)
 	}
 	if slices.Contains(roles, cluster.Router) {

@@ -4,12 +4,15 @@ import (
 	"container/list"
 	"sync"
 	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 // LRU keeps the most recently used values, up to a total cost. It is safe for concurrent use.
 type LRU[K comparable, V any] struct {
 	mu     sync.Mutex
 	free   int64
+	budget *admit.Budget // if set, it bounds the costs too
 	recent list.List
 	byKey  map[K]*list.Element
 }
@@ -23,6 +26,19 @@ type lruEntry[K comparable, V any] struct {
 // NewLRU returns an empty LRU.
 func NewLRU[K comparable, V any](capacity int64) *LRU[K, V] {
 	return &LRU[K, V]{free: capacity, byKey: map[K]*list.Element{}}
+}
+
+// Within makes the LRU's costs, which must be bytes, a part of a Budget in place of its capacity. It must be called before Get.
+func (c *LRU[K, V]) Within(memory *admit.Budget, name string, share float64) {
+	c.budget = memory.Part(name, share*memory.FloorShare(), share)
+	c.free = c.budget.Ceiling()
+	c.budget.Reclaim(func(bytes int64) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for enough := c.free + bytes; c.free < enough && c.recent.Len() > 0; {
+			c.dropOldest()
+		}
+	})
 }
 
 // Get returns the value of a key, calling load, with no lock held, if it is not kept.
@@ -47,11 +63,28 @@ func (c *LRU[K, V]) keep(entry *lruEntry[K, V]) {
 	if c.byKey[entry.key] != nil {
 		return
 	}
+	for !c.take(entry.cost) {
+		if c.recent.Len() == 0 {
+			return
+		}
+		c.dropOldest()
+	}
 	c.byKey[entry.key] = c.recent.PushFront(entry)
-	for c.free -= entry.cost; c.free < 0; {
-		oldest := c.recent.Remove(c.recent.Back()).(*lruEntry[K, V])
-		delete(c.byKey, oldest.key)
-		c.free += oldest.cost
+}
+
+func (c *LRU[K, V]) take(cost int64) bool {
+	fits := cost <= c.free && (c.budget == nil || c.budget.Try(cost))
+	if fits {
+		c.free -= cost
+	}
+	return fits
+}
+
+func (c *LRU[K, V]) dropOldest() {
+	oldest := c.recent.Remove(c.recent.Back()).(*lruEntry[K, V])
+	delete(c.byKey, oldest.key)
+	if c.free += oldest.cost; c.budget != nil {
+		c.budget.Give(admit.Nobody, oldest.cost)
 	}
 }
 
@@ -64,6 +97,11 @@ type Cache struct {
 type pageID struct {
 	file   uint64
 	offset int64
+}
+
+// Within is that of an LRU.
+func (c *Cache) Within(memory *admit.Budget, name string, share float64) {
+	c.pages.Within(memory, name, share)
 }
 
 // NewCache returns a Cache that uses about the given number of bytes at most.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -73,6 +74,13 @@ func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 		bulk: &requestQueue{rt: rt}, started: rt.Elapsed(), writers: map[uint64]bool{},
 		suspected: map[string]bool{},
 	}
+}
+
+// CacheWithin has the caches of indexes take a share of a Budget in place of their own size. It must be called before any read.
+func (t *Tier) CacheWithin(memory *admit.Budget, share float64) {
+	t.pages.Within(memory, "cold_indexes", share/4)
+	t.lists.Within(memory, "cold_lists", share/4)
+	t.readers.Within(memory, "cold_files", share/2)
 }
 
 // servingBucket is a segment's bucket as queries read it. After the bucket has moved, it falls back to the former address, which may have

@@ -46,11 +46,19 @@ type Shared struct {
 // NewShared returns the Shared for one process.
 func NewShared() *Shared { return &Shared{cache: block.NewCache(blockCacheBytes)} }
 
-// CacheIn lets the engines keep parts of their files in memory while points are looked up there. It must come before any is opened.
-func (s *Shared) CacheIn(memory *admit.Budget) { s.windows.Caches = memory }
+// CacheIn has the engines keep their blocks' indexes in a Budget, and parts of their files while points are looked up there. It must come
+// before any is opened.
+func (s *Shared) CacheIn(memory *admit.Budget) {
+	const indexShare = 0.125
+	s.cache.Within(memory, "hot_indexes", indexShare)
+	s.windows.Caches = memory
+}
 
 // MeterBytes returns the memory that the engines' tables of meters take.
 func (s *Shared) MeterBytes() int64 { return s.windows.Tables() }
+
+// WindowBytes returns the memory that those tables and the points that wait for a flush take.
+func (s *Shared) WindowBytes() int64 { return s.windows.Tables() + s.windows.Unflushed() }
 
 // LimitMeterBytes sets the most memory that those tables may take together, which they approach only while an engine rebuilds its table.
 func (s *Shared) LimitMeterBytes(bytes int64) { s.windows.LimitTables(bytes) }

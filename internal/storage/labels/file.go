@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
@@ -272,6 +273,12 @@ const entryBytes = 256
 // NewCache returns a Cache of about so many bytes.
 func NewCache(bytes int64) *Cache {
 	return &Cache{block.NewLRU[cacheKey, *chunk](bytes - bytes/5), block.NewLRU[cacheKey, sieve](bytes / 5)}
+}
+
+// Within has the Cache take a share of a Budget in place of its own size.
+func (c *Cache) Within(memory *admit.Budget, share float64) {
+	c.chunks.Within(memory, "labels", share*4/5)
+	c.sieves.Within(memory, "label_sieves", share/5)
 }
 
 // cacheKey names a chunk by its content, so that a new version finds those that have not changed.

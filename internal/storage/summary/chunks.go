@@ -28,6 +28,8 @@ type chunkScan struct {
 	rounds int
 	// The ready loads have held bytes. They may have allowed, which grows to the whole read-ahead, since many scans end early.
 	held, allowed int64
+	// listing is the memory that the last load's records took, for each byte that was fetched.
+	listing float64
 	// sparing is set while a scan that may well end within its first meter is there. It then fetches the windows in turn.
 	sparing bool
 }
@@ -136,11 +138,16 @@ func (s *chunkScan) head(l *windowScan) (_ *load, err error) {
 func (s *chunkScan) land(fl *flight) error {
 	err := s.await(fl)
 	for i := 0; i < len(fl.loads) && err == nil; i++ {
-		s.held += fl.loads[i].held() - fl.loads[i].size
+		l := fl.loads[i]
+		s.held += l.held() - l.expected
+		s.listing = float64(l.listed) / float64(l.size)
 	}
 	s.allowed, s.rounds = min(2*s.allowed, s.Bytes), s.rounds+1
 	return err
 }
+
+// expect returns about the memory that a load will take.
+func (s *chunkScan) expect(l *load) int64 { return l.size + int64(s.listing*float64(l.size)) }
 
 func (l *windowScan) unplanned() bool { return len(l.leaves)+len(l.unopened) > 0 }
 
@@ -206,7 +213,9 @@ func (s *chunkScan) fetchMore() error {
 	var loads []*load
 	before := s.held
 	take := func(l *windowScan) {
-		loads, s.held = append(loads, l.planned[0]), s.held+l.planned[0].size
+		next := l.planned[0]
+		next.expected = s.expect(next)
+		loads, s.held = append(loads, next), s.held+next.expected
 		l.ready, l.planned = append(l.ready, l.planned[0]), l.planned[1:]
 	}
 	for i, l := range s.scans {
@@ -227,7 +236,7 @@ func (s *chunkScan) fetchMore() error {
 		}
 		return nil
 	}
-	for l := s.nextByMeter(); l != nil && !s.sparing && s.held+l.planned[0].size <= s.allowed; l = s.nextByMeter() {
+	for l := s.nextByMeter(); l != nil && !s.sparing && s.held+s.expect(l.planned[0]) <= s.allowed; l = s.nextByMeter() {
 		take(l)
 	}
 	for batch := range batches(loads, s.allowed/flights) {

@@ -61,7 +61,14 @@ type load struct {
 	// Once it has been fetched, records has its selected chunks in order of meter and then of time. They lie in the buffer.
 	records []record
 	buffer  *[]byte
+	// listed is the memory of the records. For short chunks that is several times their own.
+	listed int64
+	// expected is the memory that its scan has set aside for it while it is on its way.
+	expected int64
 }
+
+// recordBytes is the size of a record.
+const recordBytes = 56
 
 type record struct {
 	meter, chunk []byte
@@ -219,6 +226,7 @@ func (l *load) fetchChunks() error {
 		l.release()
 		return err
 	}
+	l.listed = int64(cap(l.records)*recordBytes + cap(ids))
 	slices.SortStableFunc(l.records, func(a, b record) int { return bytes.Compare(a.meter, b.meter) })
 	if buffer.Size(wanted+slackBytes) < len(*l.buffer) {
 		l.shrink(wanted + slackBytes)
@@ -243,7 +251,7 @@ func (l *load) held() int64 {
 	if l.buffer == nil {
 		return 0
 	}
-	return int64(len(*l.buffer))
+	return int64(len(*l.buffer)) + l.listed
 }
 
 // batches yields the loads in groups that each have at most so many bytes, or are one load.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
@@ -52,6 +53,11 @@ type pageID struct {
 
 // NewCache returns a Cache that uses about the given number of bytes at most.
 func NewCache(bytes int64) *Cache { return &Cache{lists: block.NewLRU[pageID, []byte](bytes)} }
+
+// Within is that of a block.LRU.
+func (c *Cache) Within(memory *admit.Budget, name string, share float64) {
+	c.lists.Within(memory, name, share)
+}
 
 // Open reads the end of a file of the given size. The name is for errors.
 func Open(source io.ReaderAt, size int64, name string, cache *Cache) (*File, error) {

@@ -9,8 +9,11 @@ import { instant } from "./page.js";
  * @typedef {{id: number, start: string, end: string, from: number, until: number | null,
  *            group: number, replicas: string[]}} Partition
  * @typedef {{name: string, roles: string[], zone?: string, state: string, control_leader: boolean,
- *            points_applied: number}} NodeStatus
- * @typedef {{health: "ok" | "degraded" | "failing", problems: {kind: string, message: string}[], nodes: NodeStatus[]}} Status
+ *            points_applied: number, work?: Record<string, number>}} NodeStatus
+ * @typedef {{node: string, busy: number, borne: boolean}} Outlook
+ * @typedef {{now: Outlook, zone_lost?: Outlook, heatwave: Outlook}} Headroom
+ * @typedef {{health: "ok" | "degraded" | "failing", problems: {kind: string, message: string}[], nodes: NodeStatus[],
+ *            headroom?: Headroom}} Status
  * @typedef {{from: number, to: number, stored: number, partitions: number[], rates: number[], groups: number[]}} LoadStep
  * @typedef {{time: number, latest?: LoadStep, steps: LoadStep[]}} Load
  * @typedef {{cold_bucket: number, fields: string[], meter_tag: string, measurements?: string[] | null, field_kinds?: Record<string, string>}} Settings

@@ -2,7 +2,7 @@
 
 import { byId, element, figure, instant, show, tableRow } from "./page.js";
 
-/** @import {Load, NodeStatus, Partition, Scheme, Status, Timeline} from "./api.js" */
+/** @import {Headroom, Load, NodeStatus, Outlook, Partition, Scheme, Status, Timeline} from "./api.js" */
 
 const schemesListed = 30;
 // A failure takes some seconds to be judged, so no verdict says that all is served.
@@ -12,12 +12,28 @@ const verdicts = {
   failing: "Failing: some data cannot be written or read",
 };
 
+const percent = (/** @type {number} */ share) => `${Math.round(100 * share)}%`;
+
+/** @param {Headroom} headroom */
+function headroomOf({ now, zone_lost, heatwave }) {
+  const need = (/** @type {Outlook} */ o) => `${o.node} would need ${percent(o.busy)}${o.borne ? "" : ", which is too much"}.`;
+  return `The busiest node, ${now.node}, needs ${percent(now.busy)} of its cores.${zone_lost ? ` If a zone were lost, ${need(zone_lost)}` : ""}`
+    + ` If a quarter of the fleet tripled its rate, ${need(heatwave)}`;
+}
+
+/** @param {NodeStatus} node */
+function workOf({ work }) {
+  const kinds = Object.entries(work ?? {}).filter(([, share]) => share >= 0.01).toSorted((a, b) => b[1] - a[1]);
+  return kinds.map(([kind, share]) => `${kind.replace("_", " ")} ${percent(share)}`).join(", ") || "–";
+}
+
 /** @param {Status | undefined} status @param {string} trouble why there is no status */
 export function showHealth(status, trouble) {
   byId("health", HTMLElement).className = `wide ${status?.health ?? ""}`;
   document.title = `Wattshed: ${status?.health ?? "health unknown"}`;
   show("verdict", status ? verdicts[status.health] : `Health unknown: ${trouble}`);
   show("problems", ...(status?.problems ?? []).map((p) => element("li", {}, element("b", {}, p.kind), ` ${p.message}`)));
+  show("headroom", status?.headroom ? headroomOf(status.headroom) : "");
   const calm = (/** @type {NodeStatus} */ node) => Number(node.state === "up" || node.state === "retired");
   const nodes = (status?.nodes ?? []).toSorted((a, b) => calm(a) - calm(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
   show("nodes", ...nodes.map((node) => tableRow([
@@ -26,6 +42,7 @@ export function showHealth(status, trouble) {
     [node.roles.map((role) => role === "control" && node.control_leader ? "control leader" : role).join(", ")],
     [node.zone || "–"],
     [node.roles.includes("store") && node.state !== "down" && node.state !== "unknown" ? figure(node.points_applied) : "–", "number"],
+    [workOf(node)],
   ])));
 }
 
