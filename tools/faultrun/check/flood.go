@@ -2,6 +2,7 @@ package check
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
@@ -25,8 +26,18 @@ func (c *checker) checkFlood() {
 	}
 }
 
-// checkSurge leaves out the time of the answer, which a router may delay for a sender that floods.
+// checkSurge only counts late answers, since a router may delay those of a sender that floods.
 func (c *checker) checkSurge(s record.Surge) {
+	struck := func(f record.Fault) bool {
+		return slices.Contains(slices.Concat(f.Frozen, f.Ended), s.URL) && f.Start < s.End && s.Start < f.End+startLimit
+	}
+	switch c.Seen["flood: requests"]++; {
+	case slices.ContainsFunc(c.Faults, struck):
+	case s.Status == 0:
+		c.Seen["flood: requests with no answer from a router that was left alone"]++
+	case s.End-s.Start > answerLimit:
+		c.Seen["flood: requests answered after over 4 s"]++
+	}
 	for outcome, lines := range s.Outcomes {
 		c.Seen["flood: lines "+outcome] += lines
 		isTooOld := outcome == "too_old" && s.Time < s.End-int64(c.Settings.MaxAge)+clockSlack
