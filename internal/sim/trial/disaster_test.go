@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -303,8 +304,33 @@ func (t *trial) loseEverything() {
 	target := t.restoreFrom(plan, source)
 	if t.disaster.kind == keptBucket {
 		t.acceptCutOffs(target)
+	} else {
+		t.acceptUnverified(target, plan, source)
 	}
 	t.readRestored(target, plan, source)
+}
+
+// acceptUnverified requires that a restored cluster calls lost just the time that its backup called unverified. Every point is still owed.
+func (t *trial) acceptUnverified(target *site, plan *backup.Plan, source *sim.Bucket) {
+	manifests, groups, doubted := contentsOf(source.Objects).manifests(), target.hosts[0].node.Agent.View().Groups, false
+	for _, group := range slices.Sorted(maps.Keys(plan.Origins)) {
+		var declared point.Span
+		for _, loss := range groups[group].Losses {
+			if loss.CutOff {
+				declared = point.Span{From: loss.From, To: loss.Until}
+			}
+		}
+		want := manifests[plan.Origins[group].Manifest].Unverified
+		if declared != want {
+			t.Fail(fmt.Errorf("lost: the backup of group %d calls %v unverified, and the restored one declares %v", group, want, declared))
+		}
+		doubted = doubted || !want.Empty()
+	}
+	if doubted {
+		t.counts["restores of unverified time"]++
+		t.check("the restored cluster", target.noLossDeclared())
+		target.acceptLoss()
+	}
 }
 
 // readRestored reads everything from a restored cluster, first with its source and then without.
