@@ -125,7 +125,9 @@ type ReplicaReport struct {
 // Load is the traffic that was offered to a group's leader in some period, refused points included.
 type Load struct {
 	Period time.Duration
-	Points map[timeline.PartitionID]int64
+	// Applying is how much of it the group's one task spent on applying points. That bounds a group, however many cores its store has.
+	Applying time.Duration
+	Points   map[timeline.PartitionID]int64
 	// Samples are the ids of up to MaxSamples of those points, each point as likely as any other.
 	Samples []string
 }

@@ -43,6 +43,11 @@ func TestAClusterOfTheBaseFormatGetsReportsThatItsProgramsKnow(t *testing.T) {
 	sent := randomReport(1)
 	data := sent.Encode(BaseFormat)
 	sent.Usage.Stolen, sent.Usage.Meters, sent.Usage.Work = 0, 0, Work{}
+	for _, replica := range sent.Replicas {
+		if replica.Load != nil {
+			replica.Load.Applying = 0
+		}
+	}
 	got, err := DecodeReport(data)
 	if diff := cmp.Diff(sent, got, cmpopts.EquateEmpty()); data[0] != 4 || err != nil || diff != "" {
 		t.Fatalf("version %d: %v\n%s", data[0], err, diff)

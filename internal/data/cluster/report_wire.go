@@ -157,6 +157,9 @@ func (r *ReplicaReport) code(c *coder) {
 
 func (l *Load) code(c *coder) {
 	numbers(c, &l.Period)
+	if c.version > baseReportVersion {
+		numbers(c, &l.Applying)
+	}
 	partitions := slices.Sorted(maps.Keys(l.Points))
 	list(c, &partitions, func(id *timeline.PartitionID) {
 		points := l.Points[*id]

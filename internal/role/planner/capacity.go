@@ -3,14 +3,15 @@ package planner
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// The front is sized by what its leaders show: so many points a second kept one so busy. Part of that cost does not grow with
-// the points, so scaling it up never promises too much. A front that is far too wide therefore narrows in a few steps.
+// The front is sized by what its leaders show: so many points a second kept one so busy. That is scaled up with care, so a
+// front that is far too wide narrows in a few steps.
 
 const (
 	// The front is sized for leaders that are easyBusy, which leaves room for a heatwave's half as much again. It widens at hardBusy.
@@ -19,6 +20,9 @@ const (
 	saturatedBusy = 0.9
 	// Meters cost about double the first time that a group sees them, so a front that narrows keeps narrowingMargin in hand.
 	narrowingMargin = 1.25
+	// While all groups take points, nothing shows how much of the cost is for messages. So the step to the widest front that shares
+	// no store needs only firstStepMargin, with which the leaders would stay under hardBusy even if none were.
+	firstStepMargin = 0.8
 	// The same marks for a store's table of meters. One that has not grown by tableGrowth since the front last changed
 	// is full of meters that have left.
 	easyTable, hardTable, tableGrowth = 0.4, 0.6, 0.05
@@ -82,9 +86,11 @@ type frontMemory struct {
 	// bearable is the points a second that keep a group's leader easyBusy, or 0 until that is measured.
 	bearable  float64
 	saturated bool
-	roomy     spell         // how long a narrower front would have done
-	peak      float64       // the highest load in that time
-	patience  time.Duration // how long that must last
+	// These are of a store in reserve, of the leaders now, and of the leaders before the width last changed.
+	idle, latest, former gauging
+	roomy                spell         // how long a narrower front would have done
+	peak                 float64       // the highest load in that time
+	patience             time.Duration // how long that must last
 }
 
 // watchFront follows the front's groups and width, and measures what its leaders can bear.
@@ -93,7 +99,7 @@ func (p *Planner) watchFront(view *cluster.View) {
 	p.front.noteWidth(p.now, len(groups), narrow, view)
 	for i := range view.Nodes {
 		s := p.nodes[view.Nodes[i].Name]
-		if s.reserve = narrow; p.robbed(s) || s.slow() {
+		if s.reserve = narrow; p.robbed(s) || p.slow(s) {
 			s.shortAt = p.now
 		}
 		if p.front.changing(p.now, view) {
@@ -106,7 +112,10 @@ func (p *Planner) watchFront(view *cluster.View) {
 			p.nodes[m.Node].reserve = p.nodes[m.Node].reserve && !groups[g.ID]
 		}
 	}
-	if boundsOfFront(view).most > 0 && p.secondsKnown() >= surgeSeconds {
+	if boundsOfFront(view).most == 0 {
+		return
+	}
+	if p.gaugeIdle(view); p.secondsKnown() >= surgeSeconds {
 		p.measureLeaders(view, groups)
 	}
 }
@@ -121,7 +130,7 @@ func (f *frontMemory) noteWidth(now time.Duration, width int, narrow bool, view 
 	if f.width, f.narrow = width, narrow; width == before.width || before.width <= 1 || !narrow && !before.narrow {
 		return
 	}
-	f.changed, f.roomy = now, spell{}
+	f.changed, f.roomy, f.former = now, spell{}, f.latest
 	switch {
 	case width < before.width:
 		f.narrowed = now
@@ -132,29 +141,88 @@ func (f *frontMemory) noteWidth(now time.Duration, width int, narrow bool, view 
 	}
 }
 
-// measureLeaders goes by the median leader, since a host that is slower than the rest is replaced and not widened for.
-func (p *Planner) measureLeaders(view *cluster.View, groups map[timeline.GroupID]bool) {
-	var bearable, strained, latest []float64
-	for _, g := range dataGroups(view) {
-		state := p.groups[g.ID]
-		if s := p.nodes[state.leader]; groups[g.ID] && p.now-state.led < leaderSilence && s.work > 0 {
-			bearable, strained = append(bearable, s.work*easyBusy/s.strained()), append(strained, s.strained())
-			latest = append(latest, min(s.cpuNow, s.cpu+cpuMargin))
+// A gauging says that so many points a second kept a store so busy.
+type gauging struct{ work, busy float64 }
+
+// bearable returns the work that would keep the store easyBusy. Much of a light load's cost is for messages, which do not grow with
+// the points. Gaugings at other loads show how much, if they are far enough off. Each further point costs less than those before, so
+// the line through a lower one promises no more than there is.
+func (g gauging) bearable(others ...gauging) float64 {
+	const farOff, leastSlope, noise = 1.4, 0.25, 0.03
+	slope := g.busy / g.work
+	for _, other := range others {
+		// One that was busier with less work had other things to do, such as reads.
+		usable := other.busy > 0 && other.busy < g.busy+noise && other.work*farOff < g.work
+		if usable && g.busy < easyBusy {
+			slope = min(slope, max((g.busy-other.busy)/(g.work-other.work), leastSlope*g.busy/g.work))
 		}
 	}
+	return g.work + (easyBusy-g.busy)/slope
+}
+
+// leaderSurvey has the medians over the front's leaders. A host that is slower than the rest is replaced, and not widened for.
+type leaderSurvey struct {
+	store, task gauging // the latter is the one task that applies a group's points
+	latest      float64 // how busy the busier of those two is now
+}
+
+func (p *Planner) surveyLeaders(view *cluster.View, front map[timeline.GroupID]bool) (_ leaderSurvey, found bool) {
+	var work, busy, rates, applying, latest []float64
+	for _, g := range dataGroups(view) {
+		state := p.groups[g.ID]
+		s := p.nodes[state.leader]
+		if !front[g.ID] || p.now-state.led >= leaderSilence || s.work <= 0 {
+			continue
+		}
+		rate, share := state.history.applying(periodSeconds)
+		_, shareNow := state.history.applying(surgeSeconds)
+		work, busy, rates, applying = append(work, s.work), append(busy, s.strained()), append(rates, rate), append(applying, share)
+		latest = append(latest, max(shareNow, min(s.cpuNow, s.cpu+cpuMargin)))
+	}
+	if len(work) == 0 {
+		return leaderSurvey{}, false
+	}
+	return leaderSurvey{gauging{median(work), median(busy)}, gauging{median(rates), median(applying)}, median(latest)}, true
+}
+
+// gaugeIdle notes how busy the quieter of the stores are that take no points, if many take none.
+func (p *Planner) gaugeIdle(view *cluster.View) {
+	var busy []float64
+	stores := 0
+	for i := range view.Nodes {
+		if n, s := &view.Nodes[i], p.nodes[view.Nodes[i].Name]; n.Has(cluster.Store) && n.Serves() && s.heardAt != 0 {
+			if stores++; s.reserve || !p.traffic.on {
+				busy = append(busy, min(s.cpu, s.cpuNow)-s.stolen)
+			}
+		}
+	}
+	if len(busy) > stores/4 {
+		slices.Sort(busy)
+		p.front.idle = gauging{0, busy[len(busy)/4]}
+	}
+}
+
+// measureLeaders updates what the front's leaders can bear.
+func (p *Planner) measureLeaders(view *cluster.View, groups map[timeline.GroupID]bool) {
 	f := &p.front
-	if f.saturated = len(latest) > 0 && median(latest) > saturatedBusy; len(bearable) == 0 {
+	survey, found := p.surveyLeaders(view, groups)
+	if f.saturated = survey.latest > saturatedBusy; !found {
 		return
 	}
-	measured, urgent := median(bearable), f.saturated || p.disturbances.refusing()
+	measured := survey.store.bearable(f.idle, f.former)
+	if survey.task.busy > 0 && survey.task.work > 0 {
+		measured = min(measured, survey.task.bearable())
+	}
+	urgent := f.saturated || p.disturbances.refusing()
 	settled := p.now-max(f.changed, p.traffic.first) >= settleFor
 	switch {
 	case !urgent && p.secondsKnown() < periodSeconds:
-	case f.bearable == 0 || median(strained) >= easyBusy && (settled || urgent):
+	case f.bearable == 0 || max(survey.store.busy, survey.task.busy) >= easyBusy && (settled || urgent):
 		f.bearable = measured
-	case measured > f.bearable: // A lower figure means little, since leaders that are this idle spend much on other things than points.
+	case measured > f.bearable && (settled || f.changed == 0): // A lower figure means little while the leaders are this idle.
 		f.bearable += (measured - f.bearable) * learningRate
 	}
+	f.latest = survey.store
 }
 
 // watchRoom notes whether a narrower front would do for a layout's load.
@@ -183,7 +251,12 @@ func (l *layout) narrowestFor(load float64) int {
 		fullest = max(fullest, peek(l.planner.nodes, store.store).usage.Meters)
 	}
 	forMeters := int(math.Ceil(float64(l.width()) * fullest / easyTable))
-	return max(l.bounds.least, forMeters, l.planner.front.groupsFor(narrowingMargin*load))
+	f := &l.planner.front
+	forLoad := f.groupsFor(narrowingMargin * load)
+	if !f.narrow && f.groupsFor(firstStepMargin*load) <= l.bounds.most {
+		forLoad = min(forLoad, l.bounds.most)
+	}
+	return max(l.bounds.least, forMeters, forLoad)
 }
 
 // shortage returns the width that a narrow front must grow to, and why. It is 0 if the present width will do.

@@ -189,7 +189,7 @@ func (l *layout) ailment(g *group) string {
 	for _, store := range g.stores() {
 		s := peek(p.nodes, store.store)
 		// A store may be slow because of what it was given, and then the next would be too. So that cause must wait.
-		slow := s.slow() && store.ratio() <= store.tooHigh && l.tenure(g) >= blindReturn && p.now-p.front.changed >= blindReturn
+		slow := p.slow(s) && store.ratio() <= store.tooHigh && l.tenure(g) >= blindReturn && p.now-p.front.changed >= blindReturn
 		switch {
 		case s.away.lasted(awayFor):
 			return fmt.Sprintf("store %s is away", store.store)

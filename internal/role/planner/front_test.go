@@ -91,6 +91,29 @@ func TestTheFrontNarrowsToWhatTheLoadNeedsAndStays(t *testing.T) {
 	f.makesNoScheme(2 * time.Minute)
 }
 
+func TestTheFrontNarrowsThoughMostOfTheStoresTimeGoesToOtherThingsThanPoints(t *testing.T) {
+	f := lightFarm(t, 0.01)
+	for _, m := range f.machines {
+		m.others = 0.15
+	}
+	f.refusesNothing(4*time.Minute, "while the front narrowed")
+	if f.requireNarrow(); f.width() > leastFront+1 {
+		t.Fatal(f.reasons())
+	}
+}
+
+func TestAGroupIsGivenNoMoreThanOneCoreCanApply(t *testing.T) {
+	f := lightFarm(t, 0.07)
+	for _, m := range f.machines {
+		m.cores = 16
+	}
+	f.refusesNothing(3*time.Minute, "while the front narrowed")
+	f.requireNarrow()
+	calm := f.width()
+	f.pace(f.fleet, period*2/5)
+	f.until(25*time.Second, "the front widens", func() bool { return f.width() > calm })
+}
+
 func TestABusyClusterKeepsAllItsGroups(t *testing.T) {
 	lightFarm(t, 0.4).staysWide()
 }

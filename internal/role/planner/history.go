@@ -17,6 +17,7 @@ type history []record
 
 type record struct {
 	from, to time.Duration
+	applying time.Duration
 	counts   []count // in order of partition
 	samples  []string
 	weight   float64 // the points that each sample stands for
@@ -32,7 +33,7 @@ func (h *history) add(now time.Duration, load *cluster.Load) bool {
 	if load.Period <= 0 {
 		return false
 	}
-	r := record{from: now - load.Period, to: now, samples: load.Samples}
+	r := record{from: now - load.Period, to: now, applying: load.Applying, samples: load.Samples}
 	total := 0.0
 	for _, id := range slices.Sorted(maps.Keys(load.Points)) {
 		r.counts = append(r.counts, count{id, float64(load.Points[id])})
@@ -49,7 +50,18 @@ func (h history) latest(now time.Duration) float64 {
 		return 0
 	}
 	r := &h[len(h)-1]
-	return r.weight * float64(max(len(r.samples), 1)) / (r.to - r.from).Seconds()
+	return r.points() / (r.to - r.from).Seconds()
+}
+
+func (r *record) points() float64 { return r.weight * float64(max(len(r.samples), 1)) }
+
+// applying returns the points a second of the newest records, and the part of that time which went to applying them.
+func (h history) applying(records int) (rate, share float64) {
+	var span, applying time.Duration
+	for _, r := range h[max(0, len(h)-records):] {
+		rate, span, applying = rate+r.points(), span+r.to-r.from, applying+r.applying
+	}
+	return rate / max(span, 1).Seconds(), float64(applying) / float64(max(span, 1))
 }
 
 // overlap returns the part of r that lies in the given seconds. They count back from the newest record, so

@@ -27,9 +27,11 @@ type machine struct {
 	work     float64 // what it was asked for in the last second, as a part of its speed
 	others   float64 // the part of its processor that programs of a lower priority take
 	stolen   float64 // the part that its host takes
+	cores    float64 // if it has several, of which a group can use one
 	table    float64 // the meters that its memory holds, or 0 for any number
 	returned time.Duration
 	slowDisk bool
+	coldless bool
 }
 
 // A farm is a world whose stores have limits. What a group's leader and standby cannot take is refused, never reaches
@@ -177,7 +179,10 @@ func (f *farm) copying(g *cluster.Group) bool {
 
 func (f *farm) describe(n *cluster.Node) *cluster.Report {
 	m := f.machines[n.Name]
-	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work+m.others), DiskTotal: m.disk, DiskFree: m.disk - m.taken}}
+	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work/max(m.cores, 1)+m.others), DiskTotal: m.disk, DiskFree: m.disk - m.taken}}
+	if m.coldless {
+		report.Problems = []cluster.Problem{{Kind: "cold_store_failing"}}
+	}
 	report.Usage.Stolen, report.Usage.CPU = m.stolen, min(1, report.Usage.CPU+m.stolen)
 	if f.catchingUp(n.Name) {
 		report.Usage.Background, report.Usage.CPU = 1-report.Usage.CPU, 1
@@ -193,6 +198,9 @@ func (f *farm) describe(n *cluster.Node) *cluster.Report {
 		}
 		if members := f.serving(&g); len(members) >= 2 && members[0] == *own {
 			replica.Leads, replica.Load = true, f.takeLoad(g.ID)
+			if m.cores > 1 {
+				replica.Load.Applying = time.Duration(min(1, m.work) * float64(replica.Load.Period))
+			}
 			for id := range replica.Load.Points {
 				replica.Load.Points[id] = int64(float64(replica.Load.Points[id]) * f.arrivals[g.ID])
 			}

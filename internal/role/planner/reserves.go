@@ -33,9 +33,10 @@ func (p *Planner) robbed(s *nodeState) bool {
 	return s.stolen > max(robbedShare, p.meanStolen+robbedMargin)
 }
 
-// slow reports whether a store lags, has had to give up a leadership, or has been short of something for a while.
-func (s *strain) slow() bool {
-	return s.lag != notLagging || s.yielded > 0 || s.pressed.lasted(effectTime)
+// slow reports whether a store has had to give up a leadership, or has been short of something for a while. What happens
+// around an outage says little of the store.
+func (p *Planner) slow(s *nodeState) bool {
+	return s.yielded > 0 && s.relieved > p.outageUntil || s.pressed.lasted(effectTime) && !p.inOutage()
 }
 
 func (l *layout) standing(g *group) standing {

@@ -37,7 +37,8 @@ type applier struct {
 }
 
 func (a *applier) Points(e entry.Points) error {
-	m := a.m
+	m, began := a.m, a.m.store.rt.Elapsed()
+	defer func() { m.load.applying.Add(int64(m.store.rt.Elapsed() - began)) }()
 	if err := m.points.Decode(e.Sheets); err != nil {
 		return a.refuse(err)
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -15,6 +16,8 @@ const countedPerBatch = 64
 
 // loadMeter estimates, for the autopilot, the traffic that a leader is offered.
 type loadMeter struct {
+	applying atomic.Int64 // nanoseconds
+
 	mu      sync.Mutex
 	since   time.Duration
 	points  map[timeline.PartitionID]int64
@@ -61,7 +64,7 @@ func (l *loadMeter) resample(points *sheet.Call, rng *rand.Rand) {
 func (l *loadMeter) take(now time.Duration) *cluster.Load {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	load := &cluster.Load{Period: now - l.since, Points: l.points, Samples: l.samples}
+	load := &cluster.Load{Period: now - l.since, Applying: time.Duration(l.applying.Swap(0)), Points: l.points, Samples: l.samples}
 	l.since, l.points, l.offered, l.samples = now, nil, 0, nil
 	return load
 }
