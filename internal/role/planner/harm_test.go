@@ -336,3 +336,14 @@ func TestAStoreWithASlowDiskHandsOverInABusyClusterAndIsSeldomTriedAgain(t *test
 		t.Fatalf("%+v\n%s", f.changes[changes:], f.reasons())
 	}
 }
+
+func TestAStoreThatReturnsFromACutGetsTimeToReachTheColdStoreAgain(t *testing.T) {
+	f := steadyFarm(t, 6, 0.3, "a", "b", "c")
+	f.view.Node("s0001").Down = true
+	f.run(10 * time.Second)
+	f.start("s0001")
+	f.machines["s0001"].coldless = true
+	leads := func() bool { return f.census().leads["s0001"] > 0 }
+	f.stays(25*time.Second, "its leadership", leads)
+	f.until(10*time.Second, "it hands over", func() bool { return !leads() })
+}

@@ -226,7 +226,8 @@ func (p *Planner) watchLag(view *cluster.View) {
 		if len(blamed.unanswered) > 0 || !seated[node.Name] {
 			s.doubtedAt = p.now
 		}
-		if s.lag == notLagging && bucketWorks && !node.Down && s.coldless.lasted(bucketPatience) {
+		// A call that was made during a cut may hang for a good while after it.
+		if s.lag == notLagging && bucketWorks && !node.Down && s.coldless.lasted(bucketPatience) && !p.lately(s.returned) {
 			s.lag = bucketless
 		}
 		// A store that cannot use the cold store reports that problem itself.
