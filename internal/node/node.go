@@ -44,6 +44,8 @@ type Config struct {
 	Problems func() []cluster.Problem
 	// Machine may be left zero.
 	Machine admit.Machine
+	// Applied is consensus.Config's.
+	Applied func(bytes int)
 	// Boot may be left zero.
 	Boot control.Boot
 	// AwaitCallers, if set, returns once other nodes can call this one. Until then its replicas do not
@@ -103,7 +105,7 @@ func (n *Node) startReplicas() (err error) {
 	files := disk.TakingTurns(cfg.Runtime, cfg.FS, func(name string) bool { return catalog.IsAnnex(strings.TrimPrefix(name, durable.StrayPrefix)) })
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: files, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
-		Scheduler: n.Agent.Scheduler, OpenMachine: n.openMachine, Mirror: n.mirror, NewestView: n.Agent.View,
+		Scheduler: n.Agent.Scheduler, OpenMachine: n.openMachine, Applied: cfg.Applied, Mirror: n.mirror, NewestView: n.Agent.View,
 		ListMembers: n.listMembers,
 		ColdWitness: &witness.Cold{Runtime: cfg.Runtime, Node: cfg.Identity.Name, View: n.Agent.View, Site: n.Agent.Site, Open: cfg.OpenBucket},
 	})

@@ -171,6 +171,9 @@ func (a *applier) apply(entry slot) (err error) {
 		if err != nil {
 			return err
 		}
+		if r.host.Applied != nil {
+			r.host.Applied(len(data))
+		}
 	}
 	if entry.kind == durable.EntryLeadership {
 		begun := durable.Leadership{Floors: floorsOf(r.machine)}

@@ -30,6 +30,8 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"one that was ready before":       {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
 		"one that has given way":          {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
 		"one that was deposed while late": {state: contender{service: service{score: deposedTicks}}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1 + firstProbation},
+		"one that was only cut off":       {state: contender{claimAt: firstProbation, probation: firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: cutOffTicks},
+		"one that was cut off again":      {state: contender{claimAt: firstProbation, probation: 2 * firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: firstProbation},
 		"one that has less time":          {in: leadSituation{preferred: true, ready: true, leaders: easySpare}, at: never},
 		"one that is not ready":           {in: leadSituation{preferred: true}, at: never},
 		"one that is not preferred":       {in: leadSituation{ready: true}, at: never},

@@ -46,6 +46,8 @@ type Config struct {
 	Fatal    func(error)
 	// Scheduler grants processor time to all that is not a live write.
 	Scheduler *admit.Scheduler
+	// Applied, if set, is told the size of each entry that a machine has applied, so that the simulator can charge for it.
+	Applied func(bytes int)
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
 	// NewestView returns the node's view, which the host may not have followed yet.

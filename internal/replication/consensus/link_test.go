@@ -42,35 +42,37 @@ func TestAPeerThatIsShortOfTimeShowsNoQueue(t *testing.T) {
 }
 
 func TestWhoTakesAGroupFromANodeThatIsLate(t *testing.T) {
-	serving, wary := leadHealth{delay: 20 * ms, working: 2}, leadHealth{delay: 20 * ms, working: 2, wary: true}
+	// Each group has a load of 1 on a follower.
+	serving, wary := leadHealth{delay: 20 * ms, working: 3, load: 15}, leadHealth{delay: 20 * ms, working: 2, load: 12, wary: true}
 	for name, c := range map[string]struct {
 		own, other symptoms
 		delay      time.Duration
 		moves      bool
 	}{
-		"both are full":                          {symptoms{}, symptoms{leads: serving}, 3 * time.Second, false},
-		"and messages look held up":              {symptoms{linkQueue: time.Second}, symptoms{leads: serving}, 300 * ms, false},
-		"but its disk is slow":                   {symptoms{lastSync: 300 * ms}, symptoms{leads: serving}, time.Second, true},
-		"the other has time":                     {symptoms{}, symptoms{spare: 40, leads: serving}, 200 * ms, true},
-		"the other has a little":                 {symptoms{}, symptoms{spare: 20, leads: serving}, 200 * ms, false},
-		"which is enough when callers wait long": {symptoms{}, symptoms{spare: 20, leads: serving}, 500 * ms, true},
-		"the other has time, but is late":        {symptoms{}, symptoms{spare: 40, leads: leadHealth{delay: 1800 * ms}}, 200 * ms, false},
-		"the other has just shed a group":        {symptoms{}, symptoms{spare: 40, leads: wary}, 200 * ms, false},
-		"and leads far fewer":                    {symptoms{}, symptoms{spare: 40, leads: leadHealth{wary: true, working: 1}}, 200 * ms, true},
-		"it has time, and its link is choked":    {symptoms{spare: 50, linkQueue: time.Second}, symptoms{spare: 20, leads: serving}, 100 * ms, true},
+		"both are full":                                     {symptoms{}, symptoms{leads: serving}, 3 * time.Second, false},
+		"and messages look held up":                         {symptoms{linkQueue: time.Second}, symptoms{leads: serving}, 300 * ms, false},
+		"but its disk is slow":                              {symptoms{lastSync: 300 * ms}, symptoms{leads: serving}, time.Second, true},
+		"the other has time":                                {symptoms{}, symptoms{spare: 40, leads: serving}, 200 * ms, true},
+		"the other has a little":                            {symptoms{}, symptoms{spare: 25, leads: serving}, 200 * ms, false},
+		"which is enough when callers wait long":            {symptoms{}, symptoms{spare: 25, leads: serving}, 500 * ms, true},
+		"the other has time, but less than the group takes": {symptoms{}, symptoms{spare: 35, leads: leadHealth{delay: 20 * ms, working: 1, load: 5}}, time.Second, false},
+		"the other has time, but is late":                   {symptoms{}, symptoms{spare: 40, leads: leadHealth{delay: 1800 * ms, load: 15}}, 200 * ms, false},
+		"the other has just shed a group":                   {symptoms{}, symptoms{spare: 40, leads: wary}, 200 * ms, false},
+		"and leads far fewer":                               {symptoms{}, symptoms{spare: 40, leads: leadHealth{wary: true, working: 1, load: 9}}, 200 * ms, true},
+		"it has time, and its link is choked":               {symptoms{spare: 50, linkQueue: time.Second}, symptoms{spare: 20, leads: serving}, 100 * ms, true},
 	} {
 		var leader contender
 		var own, other examiner
 		moved := false
 		for now := uint64(1); now <= 100 && !moved; now++ {
-			c.own.leads.delay, c.other.usualSpare = c.delay, 100
+			c.own.leads.delay, c.other.unused = c.delay, 100
 			health, heirs := own.examine(c.own), other.examine(c.other)
 			in := leadSituation{
 				now: now, leading: true, working: true, leads: 3, delay: c.delay,
 				spare: health.spare, full: health.full, diskDelay: health.diskDelay, choked: health.choked,
 			}
 			in.heirs = func() []heir {
-				return []heir{{id: 2, remark: remark{standing: current, willing: true, delay: heirs.expected, spare: heirs.spare, bid: heirs.bid}}}
+				return []heir{{id: 2, remark: remark{standing: current, willing: true, delay: heirs.expected, spare: heirs.spare, bid: heirs.bid.forGroup(pointRate{}, heirs.load)}}}
 			}
 			move, _ := leader.decide(in)
 			moved = move == giveWay

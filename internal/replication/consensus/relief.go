@@ -13,10 +13,10 @@ import "time"
 type spare uint64
 
 const (
-	// A node is short of time below shortSpare, and busy below easySpare, which is about what leading one more group can take.
+	// A node is short of time below shortSpare, and busy below easySpare.
 	shortSpare, easySpare spare = 10, 30
-	// When callers wait for over urgentDelay, a member with leastSpare is better than none.
-	leastSpare spare = 15
+	// An heir must not be left short. It needs ampleSpare if it would lead more groups than the leader did, unless callers wait long.
+	ampleSpare spare = 20
 )
 
 func spareOf(share float64) spare { return spare(100 * min(max(share, 0), 1)) }
@@ -34,6 +34,8 @@ const (
 	shortTicks = 30
 	// After a node has gained or lost a lead, it waits for effectTicks, until its spare time shows the effect.
 	effectTicks = 5
+	// Rousing a spare costs it a replay, and then all of a standby's work for a while. So the need must have lasted for rouseTicks.
+	rouseTicks = 10
 )
 
 // relief is the state machine that decides whether a leader needs relief. It reads no clock and takes no lock. The zero
@@ -41,7 +43,8 @@ const (
 type relief struct {
 	shortFor int // ticks
 	score    int // rises in a late tick and falls in any other
-	due      bool
+	settling bool
+	dueFor   int // ticks
 }
 
 func (r *relief) next(in leadSituation) {
@@ -49,6 +52,10 @@ func (r *relief) next(in leadSituation) {
 		*r = relief{}
 		return
 	}
+	if in.settling && !r.settling {
+		r.score = 0 // What made it late may be gone.
+	}
+	r.settling = in.settling
 	if r.shortFor++; !in.spare.short() {
 		r.shortFor = 0
 	}
@@ -62,23 +69,67 @@ func (r *relief) next(in leadSituation) {
 	}
 	r.score = min(max(r.score, 0), (reliefTicks+2)*lateWeight)
 	oftenLate := r.score >= reliefTicks*lateWeight && (!in.spare.atEase() || in.choked)
-	r.due = !in.settling && (r.shortFor >= shortTicks || oftenLate)
+	if r.dueFor++; in.settling || r.shortFor < shortTicks && !oftenLate {
+		r.dueFor = 0
+	}
 }
 
-func (r *relief) needed() bool { return r.due }
+func (r *relief) needed() bool { return r.dueFor > 0 }
 
-// bid is what a follower's node says of taking one more group off a leader.
+// lasts reports whether no member that is awake has helped for rouseTicks.
+func (r *relief) lasts() bool { return r.dueFor > rouseTicks }
+
+// bid is what a follower says of taking its group off the leader.
 type bid struct {
-	// spare is the lesser of its spare time now and in the last second, or 0 if anything else stands in the way.
+	// spare is what its node would have left, or 0 if anything else stands in the way.
 	spare spare
 	// wary says that it has lately given up a group for lack of time, so that what it has now may not be enough. It then takes one
 	// only if that makes the leads more even, which cannot go round in circles.
 	wary  bool
 	leads uint64 // how many groups it leads that have work
+	// readying says that it is catching up in order to take a group back from a busy node, so its other groups can wait.
+	readying bool
 }
 
-// relieves reports whether a member would help a leader that leads some groups, and whose callers wait for some time.
-func (b bid) relieves(leads uint64, delay time.Duration) bool {
-	hasTime := b.spare.atEase() || delay > urgentDelay && b.spare >= leastSpare
-	return hasTime && (!b.wary || b.leads+1 < leads)
+// relieves reports whether a member would help a leader whose callers wait for some time.
+func (b bid) relieves(in leadSituation, waited time.Duration) bool {
+	evens, needed := b.leads+1 < in.leads, shortSpare
+	if b.leads >= in.leads && waited <= urgentDelay {
+		needed = ampleSpare
+	}
+	// With less left than the leader has, the two would only change places.
+	return b.spare >= needed && (b.spare > in.spare || in.choked) && (evens || !b.wary)
+}
+
+// leadFactor is about how many times more a point costs its leader than a follower, with its calls, its queries and its sending.
+const leadFactor = 3
+
+// pointRate follows how many points a group stores in a tick.
+type pointRate struct {
+	tally   uint64
+	perTick float64
+}
+
+func (p *pointRate) note(tally uint64) {
+	const memory = 20 // ticks
+	if p.tally != 0 && tally >= p.tally {
+		p.perTick += (float64(tally-p.tally) - p.perTick) / memory
+	}
+	p.tally = tally
+}
+
+// load returns the replica's part in its node's work, in no unit. A group that is only read has some too.
+func (p *pointRate) load(leading bool) float64 {
+	if leading {
+		return leadFactor * (p.perTick + 1)
+	}
+	return p.perTick + 1
+}
+
+// forGroup returns a node's bid as it is for one group. What the lead would take follows from the time that the node uses now, and the
+// points that it has for that. So it holds for a slow or stolen processor too.
+func (b bid) forGroup(rate pointRate, nodesLoad float64) bid {
+	added := (rate.load(true) - rate.load(false)) / max(nodesLoad, rate.load(false))
+	b.spare -= min(b.spare, spare(float64(100-b.spare)*added))
+	return b
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestALeaderThatIsShortOfTimeRousesOnlyASpareThatHasSome(t *testing.T) {
-	for sparesShare, want := range map[float64]int{0.2: 2, 0.8: 0} {
+	for sparesShare, want := range map[float64]int{0.2: 2, 0.5: 0} {
 		runTrio(t, 1, func(g *trio) {
 			g.write(20 * time.Second)
 			g.processes[1].Kill()
@@ -83,7 +83,7 @@ func TestAFollowerGrowsPatientWhileTermsFollowEachOtherClosely(t *testing.T) {
 		{2, 1, lostTicks}, {3, 100, lostTicks}, {4, 101, lostTicks}, {5, 110, 2 * lostTicks}, {6, 120, 4 * lostTicks},
 		{6, 120 + unrestTicks, 4 * lostTicks}, {6, 121 + unrestTicks, lostTicks}, {7, 200, lostTicks},
 	} {
-		if s.hear(1, step.term, step.now, false); s.lostAt != step.now+step.patience {
+		if s.hear(1, step.term, step.now, false, false); s.lostAt != step.now+step.patience {
 			t.Errorf("%+v: the leader is lost after %d ticks", step, s.lostAt-step.now)
 		}
 	}

@@ -165,7 +165,8 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		r.peers.now = r.ticks
 		r.isolated = r.leading && r.peers.isolated(r.conf())
 		r.commits.record(r.ticks, r.groupCommit())
-		if r.prover.proven && r.election.clockRuns(r.ticks, r.leader == 0, health.condition) {
+		waitsLonger := r.succession.patient && !r.leading && r.leader != 0 && r.ticks%2 == 0
+		if r.prover.proven && !waitsLonger && r.election.clockRuns(r.ticks, r.leader == 0, health.condition) {
 			r.node.Tick()
 		}
 		r.processReady(false)
@@ -189,10 +190,14 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		}
 		r.placer.review(group)
 		lead.replays = (r.leading || r.leader == 0 && prefers(group, r.ID)) && r.rester.duty == replaying && r.machine != nil && r.committed > r.applied
-		lead.working = flag(r.leading && r.Group != cluster.ControlGroup && r.hasWork())
+		if r.Group != cluster.ControlGroup {
+			r.placer.countPoints()
+			lead.load, lead.working = r.placer.rate.load(r.leading), flag(r.leading && r.hasWork())
+		}
 		if r.placer.onProbation(r.ticks) {
 			lead.wary, lead.failed = r.placer.cause == shortOfTime, r.placer.cause != shortOfTime
 		}
+		lead.readying = r.placer.awaited && r.Group != cluster.ControlGroup && !r.peers.silent(r.leader)
 		lead.shifted = r.ticks < r.placer.settledAt
 	})
 	return lead

@@ -131,10 +131,10 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.placer.sought()
 		a.willing = !r.disabled() && !r.placer.shunned(r.ticks)
 		a.shaky = m.GetType() == pb.MsgVoteResp && r.prover.shaky()
-		a.bid = r.health.bid
+		a.bid = r.placer.bid()
 		return a
 	}
-	a.needsRelief = r.placer.relief.needed()
+	a.needsRelief = r.placer.relief.lasts()
 	a.isolated = r.peers.isolated(r.conf())
 	a.cover, a.coverSilent = r.peers.cover(r.conf().Voters, m.GetTo(), a.standing)
 	return a

@@ -44,6 +44,7 @@ type succession struct {
 	leader, term uint64 // the last leader that it heard from, and that leader's term
 	lostAt       uint64 // when that leader is or was lost, unless it is heard again
 	unrest       unrest
+	patient      bool // it and the leader were short of time when that was last heard
 }
 
 // unrest counts the terms that have followed each other closely.
@@ -69,12 +70,13 @@ func (u unrest) doublings() int { return min(max(u.terms-calmTerms, 0), mostDoub
 
 // hear notes a message from the leader of a term, and restarts the wait for the next. If outOfTouch says that the
 // leader is isolated or choked, the leader is lost unless a healthy message comes within a tick.
-func (s *succession) hear(leader, term, now uint64, outOfTouch bool) {
+// If both nodes are full, an election would only add to their work, so the wait is twice as long.
+func (s *succession) hear(leader, term, now uint64, outOfTouch, full bool) {
 	s.unrest = s.unrest.with(term, now)
 	if outOfTouch && term == s.term {
 		s.lostAt = min(s.lostAt, now+1)
 	} else {
-		*s = succession{leader, term, now + lostTicks<<s.unrest.doublings(), s.unrest}
+		*s = succession{leader, term, now + lostTicks<<s.unrest.doublings()<<flag(full), s.unrest, full}
 	}
 }
 
@@ -139,13 +141,14 @@ func (h *Host) lostTouch(addr string) {
 func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool) {
 	if fromLeader(m) && m.GetTerm() >= r.hard.Term {
 		// A leader whose link is choked cannot hand over, since that message would queue behind all the others.
-		// A full processor at either end makes messages late too, and an election would only add to its work.
+		// A full processor at either end makes messages late too.
 		limit := chokedAge
 		if a.spare.short() || r.health.full {
 			limit = stallAfter
 		}
 		choked := age > limit<<r.succession.unrest.doublings() && farSlower(age, r.health.expected)
-		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated || choked)
+		full := a.spare.short() && r.health.spare.short()
+		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated && !full || choked, full)
 	}
 	// Entries that trickle in from a choked leader can make this log the longer one between a pre-vote and its vote.
 	// They can also restore this replica's confidence. But a candidate that has had its pre-votes deposes that leader anyway, so it gets an answer.

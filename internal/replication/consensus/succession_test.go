@@ -24,7 +24,7 @@ func TestWhenAFollowerDoubtsItsLeaderAndStands(t *testing.T) {
 		"one that knows of an election":  {self: 2, term: term + 1, broken: true},
 	} {
 		var s succession
-		if s.hear(1, term, heardAt, false); c.broken {
+		if s.hear(1, term, heardAt, false, false); c.broken {
 			s.disconnect(heardAt)
 		}
 		var doubtsAt uint64

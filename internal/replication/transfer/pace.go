@@ -77,7 +77,7 @@ func (p *Pace) hold(urgent bool) time.Duration {
 		priority = Urgent
 	}
 	job := p.Scheduler.Begin(admit.CatchUp, priorityRules[priority].grace)
-	job.ChargeSending(ChunkBytes)
+	job.AwaitSending(ChunkBytes)
 	job.End()
 	return p.Runtime.Elapsed() - began
 }

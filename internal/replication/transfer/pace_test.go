@@ -10,7 +10,7 @@ import (
 )
 
 func TestWhatANodeWhoseWritesFillItsCoreStillSends(t *testing.T) {
-	for urgent, want := range map[bool]float64{false: 25e6, true: 45e6} {
+	for urgent, want := range map[bool]float64{false: 9e6, true: 17e6} {
 		err := sim.Run(1, func(w *sim.World) {
 			const length = 5 * time.Second
 			machine := w.NewMachine("a")
@@ -26,7 +26,7 @@ func TestWhatANodeWhoseWritesFillItsCoreStillSends(t *testing.T) {
 				node.Go(func() {
 					for ; ; sched.Sleep(node, time.Millisecond) {
 						p.hold(urgent)
-						node.Charge(2 * time.Millisecond)
+						node.Charge(6 * time.Millisecond)
 						rate += ChunkBytes / length.Seconds()
 					}
 				})

@@ -18,8 +18,6 @@ const (
 	// pageCost is what a read is billed for receiving its request and sending its answer. For a short one those cost more than its
 	// slices do.
 	pageCost = 100 * time.Microsecond
-	// megabyteCost is about what the process itself spends on sending a megabyte.
-	megabyteCost = 2 * time.Millisecond
 	// A long read falls back in its queue by aging times the time that it has had, so short ones pass long ones. It falls back by
 	// maxHandicap at most, so however many new ones come, it gets a slice that often.
 	aging, maxHandicap = 20, time.Second
@@ -129,17 +127,6 @@ func (j *Job) Charge(cost time.Duration) {
 	defer s.mu.Unlock()
 	j.ran += cost
 	s.bill(j.queue, cost, false, s.rt.Elapsed())
-}
-
-// ChargeSending bills the Job for bytes that it has given to the network, whose own task sends them as soon as the Job stands back.
-func (j *Job) ChargeSending(bytes int) {
-	if j == nil {
-		return
-	}
-	s := j.scheduler
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.bill(j.queue, megabyteCost*time.Duration(bytes)>>20, j.vacant, s.rt.Elapsed())
 }
 
 // Ran returns the processor time that the Job has had before its present slice. It is for the Job's own task.

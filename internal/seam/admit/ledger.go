@@ -6,6 +6,7 @@ const (
 	// sparePeriod is how often spare time is counted, and the spans about how far back the figures look. The kernel counts idle time
 	// in steps of 10 ms.
 	sparePeriod, spareSpan, nowSpan = 100 * time.Millisecond, time.Second, 300 * time.Millisecond
+	usualSpan                       = 5 * time.Second
 	// mostOverbilled bounds how far the Jobs' bills, some of which are estimates, may run ahead of what the process has really used.
 	mostOverbilled = 20 * time.Millisecond
 )
@@ -22,12 +23,19 @@ type ledger struct {
 	countedAt time.Duration
 	idle      time.Duration // the machine's count at countedAt
 	// vacant is what Jobs have used since countedAt while no live work was ready, and yieldable the part that could as well have waited.
-	vacant, yieldable time.Duration
-	spare, spareNow   float64
+	vacant, yieldable     time.Duration
+	reading               time.Duration // the part of yieldable that went to reads
+	spare, spareNow       float64
+	unused, usuallyUnused float64
+
+	sent     time.Duration // the price of what has been sent since countedAt, and could have waited
+	liveThen time.Duration // live at countedAt
+	// unsent is the share of the cores that is spare even beside sending, and liveShare that of live work.
+	unsent, liveShare float64
 }
 
 func newLedger(machine *Machine, now time.Duration) ledger {
-	l := ledger{machine: machine, readAt: now, countedAt: now, spare: 1, spareNow: 1}
+	l := ledger{machine: machine, readAt: now, countedAt: now, spare: 1, spareNow: 1, unsent: 1, unused: 1, usuallyUnused: 1}
 	if machine.Used != nil {
 		l.accounted = machine.Used()
 	}
@@ -70,11 +78,16 @@ func (l *ledger) countSpare(now time.Duration) {
 		return
 	}
 	idle := l.machine.Idle()
-	average := func(figure *float64, jobs, span time.Duration) {
-		share := float64(idle-l.idle+jobs) / float64(period) / l.machine.capacity()
-		*figure += (share - *figure) * min(1, float64(period)/float64(span))
+	average := func(share *float64, used, span time.Duration) {
+		*share += (float64(used)/float64(period)/l.machine.capacity() - *share) * min(1, float64(period)/float64(span))
 	}
-	average(&l.spare, l.yieldable, spareSpan)
-	average(&l.spareNow, l.vacant, nowSpan)
-	l.countedAt, l.idle, l.vacant, l.yieldable = now, idle, 0, 0
+	idled := idle - l.idle
+	average(&l.spare, idled+l.yieldable+l.sent, spareSpan)
+	average(&l.spareNow, idled+l.vacant+l.sent, nowSpan)
+	average(&l.unsent, idled+l.vacant, sendingSpan)
+	average(&l.liveShare, l.live-l.liveThen, sendingSpan)
+	average(&l.unused, idled+l.reading, spareSpan)
+	average(&l.usuallyUnused, idled+l.reading, usualSpan)
+	l.liveThen, l.reading = l.live, 0
+	l.countedAt, l.idle, l.vacant, l.yieldable, l.sent = now, idle, 0, 0, 0
 }

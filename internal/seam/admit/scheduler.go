@@ -38,6 +38,8 @@ type Scheduler struct {
 	queues   [Classes]queue
 	running  []*Job
 	watchers int // the waiting Jobs that will wake when a lease ends
+	// sentUntil is when all that Jobs have sent is paid for.
+	sentUntil time.Duration
 }
 
 // NewScheduler returns the Scheduler of a process.
@@ -81,6 +83,18 @@ func (s *Scheduler) SpareNow() float64 {
 	defer s.mu.Unlock()
 	s.readLedger(s.rt.Elapsed())
 	return min(1, s.ledger.spareNow)
+}
+
+// Unused returns the part of the cores that more work could have for good: their idle time, and what long reads take only because it is
+// there. Duties do not count, since they can wait but must be done. It is the lesser of the last second's and the last few's.
+func (s *Scheduler) Unused() float64 {
+	if s == nil {
+		return 1
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readLedger(s.rt.Elapsed())
+	return min(1, s.ledger.unused, s.ledger.usuallyUnused)
 }
 
 // ClassStats describes the work of one class.
@@ -159,6 +173,9 @@ func (s *Scheduler) bill(q *queue, cost time.Duration, vacant bool, now time.Dur
 	// Short queries and flushes follow the load closely, and cannot be put off.
 	canWait := q.class != Query && q.class != Flush && q.arrears(now) == 0
 	s.ledger.bill(cost, vacant && q.class != Query, canWait)
+	if vacant && canWait && q.class.reads() {
+		s.ledger.reading += cost
+	}
 }
 
 func (s *Scheduler) endSlice(j *Job, used, now time.Duration) {

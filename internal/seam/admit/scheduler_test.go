@@ -1,6 +1,7 @@
 package admit_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -218,18 +219,29 @@ func TestSpareTimeIsWhatMoreLiveWorkCouldHave(t *testing.T) {
 }
 
 func TestBytesForAPeerThatCatchesUpTakeSpareTimeOrTheirFloor(t *testing.T) {
-	for _, want := range []struct{ live, least, most float64 }{{0.2, 0.7, 0.82}, {0.7, 0.25, 0.32}, {2, 0.03, 0.07}} {
+	for _, want := range []struct{ live, least, most float64 }{{0.2, 0.45, 0.6}, {0.7, 0.14, 0.22}, {2, 0.03, 0.07}} {
 		onCore(t, want.live, func(c *core) {
 			c.p.Go(func() {
 				for {
 					j := c.Begin(admit.CatchUp, time.Hour)
-					j.ChargeSending(256 << 10)
+					j.AwaitSending(256 << 10)
 					j.End()
-					c.p.Charge(500 * time.Microsecond) // as the network's task does
+					c.p.Charge(1500 * time.Microsecond) // as the network does
 				}
 			})
 			if classes, _ := c.shares(); classes[admit.CatchUp] < want.least || classes[admit.CatchUp] > want.most {
 				t.Errorf("beside writes that ask for %v, sending took %.2f; want %v to %v", want.live, classes[admit.CatchUp], want.least, want.most)
+			}
+		})
+	}
+}
+
+func TestTimeThatADutyTakesIsNotUnused(t *testing.T) {
+	for class, want := range map[admit.Class]float64{admit.Upkeep: 0, admit.Scan: 0.5} {
+		onCore(t, 0.4, func(c *core) {
+			c.flood(class, time.Hour)
+			if c.w.Sleep(5 * time.Second); math.Abs(c.Unused()-want) > 0.1 {
+				t.Errorf("beside %v, %.2f is unused", class, c.Unused())
 			}
 		})
 	}

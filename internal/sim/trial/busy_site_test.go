@@ -104,7 +104,7 @@ func (b *busySite) addNodes() {
 // costs follows runs on separate one-core machines, where a point of 10 bytes took about 1.2 µs over its three stores.
 func (b *busySite) costs(h *host) sim.Costs {
 	// These are in nanoseconds for each byte of points.
-	const toLead, toFollow, toCarry, toFile = 37, 17, 8, 1
+	const toLead, toFollow, toApply, toCarry, toFile = 15, 6, 20, 8, 1
 	const headBytes = 100 // of a frame, which are no points
 	weighed := func(size int) float64 { return max(1, b.weight) * float64(max(0, size-headBytes)) }
 	return sim.Costs{
@@ -122,7 +122,8 @@ func (b *busySite) costs(h *host) sim.Costs {
 			}
 			return own, time.Duration(toCarry * weighed(size))
 		},
-		File: func(_ string, size int, _ bool) time.Duration { return time.Duration(toFile * weighed(size)) },
+		Entry: func(size int) time.Duration { return time.Duration(toApply * weighed(size)) },
+		File:  func(_ string, size int, _ bool) time.Duration { return time.Duration(toFile * weighed(size)) },
 	}
 }
 
