@@ -81,7 +81,7 @@ func (o operation) largestInputs(t *testing.T) (inputs []bulkyInput) {
 	}
 	for kind, content := range o.Operation.RequestBody.Value.Content {
 		if o.Path == "/v1/write/json" {
-			kind = "text/plain" // It arrives through the same queue as line protocol.
+			kind = "text/plain" // It arrives through the same queue as line protocol. A scenario sends the largest of both.
 		}
 		switch kind {
 		case "application/json":
