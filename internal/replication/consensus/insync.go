@@ -47,7 +47,7 @@ func (c *recorder) currentRecord() (record witness.Record, leads bool) {
 			round, term = r.rounds.want(), r.hard.Term
 		}
 	})
-	if gate == nil || r.confirm(round, term, sched.After(r.host.Runtime, insync.Timeout(2))) != nil {
+	if gate == nil || r.confirm(round, term, r.within(insync.Timeout(2))) != nil {
 		return record, false
 	}
 	r.locked(func() { record, leads = gate.Record(), c.gate == gate })

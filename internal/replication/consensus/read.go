@@ -14,9 +14,12 @@ import (
 // messages.
 const shareWait = 15 * time.Millisecond
 
+// mostPeriods bounds the waits of ReadAhead.
+const mostPeriods = 6
+
 // Read returns the machine once it has applied all that was acknowledged before the call.
 func (r *Replica) Read(timeout time.Duration) (Machine, error) {
-	machine, confirm, err := r.ReadAhead(timeout)
+	machine, confirm, err := r.readAhead(r.within(timeout))
 	if err == nil {
 		err = confirm()
 	}
@@ -25,8 +28,29 @@ func (r *Replica) Read(timeout time.Duration) (Machine, error) {
 
 // ReadAhead is Read, except that a leader returns while a majority is still being asked whether it leads. The
 // caller can use that time, but must drop what it has read unless confirm then succeeds.
+//
+// A read that fails on a leader which is only slow comes back at once, by way of the other members, and starts again behind a longer
+// backlog. So each of the two waits fails only once the leader has stood still for the timeout, or after mostPeriods of those.
 func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm func() error, err error) {
+	return r.readAhead(func(progress *uint64, done func() bool) {
+		var seen uint64
+		r.locked(func() { seen = *progress })
+		for period, moving := 1, true; moving && !r.await(timeout, done); period++ {
+			r.locked(func() { moving, seen = r.leading && *progress != seen && period < mostPeriods, *progress })
+		}
+	})
+}
+
+// A patience waits until done, or gives up. The replica's mutex guards progress, which grows while the wait is worth while.
+type patience func(progress *uint64, done func() bool)
+
+// within returns a patience whose waits all end after the timeout.
+func (r *Replica) within(timeout time.Duration) patience {
 	deadline := sched.After(r.host.Runtime, timeout)
+	return func(_ *uint64, done func() bool) { r.await(deadline.Left(), done) }
+}
+
+func (r *Replica) readAhead(await patience) (machine Machine, confirm func() error, err error) {
 	var round, index, term uint64
 	r.drive(func() {
 		r.rouse()
@@ -43,7 +67,7 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 		}
 	})
 	r.host.flush()
-	r.await(deadline.Left(), func() bool {
+	await(&r.applied, func() bool {
 		if index == 0 && round != 0 && r.rounds.done >= round {
 			index = r.rounds.index
 		}
@@ -60,20 +84,20 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 	if machine == nil {
 		return nil, nil, errUnreadable(r.Group)
 	}
-	return machine, func() error { return r.confirm(round, term, deadline) }, nil
+	return machine, func() error { return r.confirm(round, term, await) }, nil
 }
 
 // Readable reports whether a leader can serve a read, or is applying what it needs for that.
 func (r *Replica) Readable() bool { return r.glance.Load().readable }
 
 // confirm waits for a round to show that the replica still led in a term. A term of 0 needs no proof.
-func (r *Replica) confirm(round, term uint64, deadline sched.Deadline) error {
+func (r *Replica) confirm(round, term uint64, await patience) error {
 	confirmed := term == 0
-	if !confirmed && !r.await(min(deadline.Left(), shareWait), func() bool { return r.rounds.asked >= round }) {
+	if !confirmed && !r.await(shareWait, func() bool { return r.rounds.asked >= round }) {
 		r.drive(func() { r.rounds.askWanted(r.ticks, r.sharing()) })
 		r.host.flush()
 	}
-	r.await(deadline.Left(), func() bool {
+	await(&r.hard.Commit, func() bool {
 		confirmed = confirmed || r.rounds.confirms(round, term)
 		return confirmed || !r.leading || r.hard.Term != term
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 // A leader that is cut off still thinks that it leads, and reads ahead. Few trials have a stale answer to show for that.
@@ -20,6 +21,29 @@ func TestALeaderThatIsCutOffConfirmsNoRead(t *testing.T) {
 			t.Error("it confirmed a read that no follower had answered")
 		}
 	})
+}
+
+func TestAReadWaitsForALeaderThatAppliesSlowlyButNotForOneThatStandsStill(t *testing.T) {
+	for timeout, served := range map[time.Duration]bool{600 * time.Millisecond: true, 200 * time.Millisecond: false} {
+		err := sim.Run(1, func(w *sim.World) {
+			r := leadAlone(w, &plodder{hoarder{rt: w}})
+			for range 4 {
+				_ = r.Propose([]byte("small"), func([]byte, error) {})
+				w.Sleep(20 * time.Millisecond)
+			}
+			began := w.Elapsed()
+			_, confirm, err := r.ReadAhead(timeout)
+			if err == nil {
+				err = confirm()
+			}
+			if took := w.Elapsed() - began; (err == nil) != served || (took > time.Second) != served {
+				t.Errorf("with a timeout of %v, behind entries of half a second each, it ended after %v: %v", timeout, took, err)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func TestCloseReadsAskOneFollowerAndOutliveIt(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	tick = 250 * time.Millisecond
 	// An attempt is answered at its pendingTicks'th tick, and a call is dropped if no attempt has come for orphanTicks.
 	pendingTicks, orphanTicks = 3, 16
+	// A store that keeps hundreds of small calls waiting would spend more on their repeats than on its writes. So those wait longer.
+	repeatTicks = 8
 	// A call fails after stuckTicks without progress.
 	stuckTicks = int(pageTimeout / tick)
 )
@@ -36,6 +38,7 @@ type liveness struct {
 	quietTicks int // since an attempt last came or was answered
 	stillTicks int // since seen changed
 	seen       int64
+	repeated   bool // an attempt has been told that the page is pending
 }
 
 // watch runs while the Server has calls or kept scans.
@@ -75,16 +78,23 @@ func (c *Call) review() (replies []func([]byte, error), page []byte, err error) 
 	case len(c.replies) == 0 && c.quietTicks >= orphanTicks:
 		c.forget(c)
 		return nil, nil, nil
-	case len(c.replies) == 0 || c.quietTicks < pendingTicks:
+	case len(c.replies) == 0 || c.quietTicks < c.answerTicks() && c.stillTicks < stuckTicks:
 		return nil, nil, nil
 	case c.stillTicks >= stuckTicks:
 		c.forget(c)
 		err = stuck
 	default:
-		page = pendingPage
+		page, c.repeated = pendingPage, true
 	}
 	replies, c.replies, c.quietTicks = c.replies, nil, 0
 	return replies, page, err
+}
+
+func (c *Call) answerTicks() int {
+	if c.repeated && !c.envelope.large {
+		return repeatTicks
+	}
+	return pendingTicks
 }
 
 // awaited returns a count that grows while the call, or whatever it waits for, makes progress, and the error if it does not.
