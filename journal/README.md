@@ -148,6 +148,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [one-ledger](one-ledger.md) | How are processor time and memory granted, by counting? |
 | [headroom](headroom.md) | Would the cluster bear a lost zone, or a heatwave? |
 | [scheduler](scheduler.md) | How does a store share the time that live writes leave? |
+| [bounded-searches](bounded-searches.md) | How does a node find leaders, pledges and control without flooding anyone? |
 | [restart-and-failover](restart-and-failover.md) | Why did a restart refuse points, a new leader idle, and an overload starve some batches? |
 | [fan-out](fan-out.md) | How do scattered ids reach hundreds of groups from small machines? |
 | [replica-host](replica-host.md) | How does a node host its Raft groups, and survive an empty, old or damaged disk? |

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -121,6 +122,15 @@ func (e *extension) add(v *View, g *Group, pledges map[string]Pledge) {
 	if bound != math.MaxInt64 {
 		e.groups[g.ID] = max(1, bound) // a store that has pledged nothing yet has still answered
 	}
+}
+
+// GroupsBeyondHorizon returns, in order, the groups whose partitions reach past control's horizon. No other group's pledges extend the view.
+func (v *View) GroupsBeyondHorizon() (ids []timeline.GroupID) {
+	for _, p := range v.Timeline.Touching(point.Selector{From: v.Clock.Horizon, To: timeline.Open}) {
+		ids = append(ids, p.Group)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // Sure returns the time below which this view is certain of p's extent. A point that Timeline.Place

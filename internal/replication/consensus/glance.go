@@ -45,6 +45,7 @@ func (l *replicaLock) Unlock() {
 	}
 	if last := r.glance.Load(); last == nil || last.posture != now || !sameLineage(last.lineage, r.lineage) {
 		r.glance.Store(&glance{now, r.lineage})
+		r.placer.askers.review(r)
 	}
 	r.lastIndex.Store(r.log.last())
 }

@@ -161,6 +161,7 @@ func (r *Replica) drive(act func()) {
 func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 	r.drive(func() {
 		r.placer.sought() // A question belongs to the tick in which it came.
+		r.placer.askers.review(r)
 		r.ticks, r.health = r.ticks+1, health
 		r.peers.now = r.ticks
 		r.isolated = r.leading && r.peers.isolated(r.conf())

@@ -15,7 +15,6 @@ type group struct {
 	confirmed   string
 	confirmedAt time.Duration
 	questions   map[string]questions // by member
-	lookAt      time.Duration        // when a write that has long waited may next ask the other members
 	refusedAt   time.Duration        // when an attempt last found no leader
 	// stamp names the last acknowledged write, and acceptedAt is when a loss had last been accepted in the group by
 	// then.

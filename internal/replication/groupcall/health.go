@@ -124,6 +124,21 @@ func (h *PeerHealth) scouted(addr string, by ways, now time.Duration) (_ route, 
 	return p.route, p.via
 }
 
+// endsDoubt makes the route direct with no round of scouting, and reports true, if the store answers again or no call wants it.
+func (h *PeerHealth) endsDoubt(addr string, answers bool, now time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p := h.peer(addr)
+	ends := answers && p.isSought() || now-p.usedAt > detourFor
+	if ends {
+		p.route, p.via = direct, ""
+	}
+	return ends
+}
+
+// isSought reports whether no way to the store is known.
+func (p *peer) isSought() bool { return p.route == scouting || p.route == lost }
+
 // endScouting lets the next unanswered call begin again. The route must be direct.
 func (h *PeerHealth) endScouting(addr string) {
 	h.mu.Lock()
@@ -136,7 +151,7 @@ func (h *PeerHealth) unheard(addr string) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p := h.peers[addr]
-	return p != nil && (p.route == scouting || p.route == lost)
+	return p != nil && p.isSought()
 }
 
 // note records one attempt at a call. A probe counts only if it gets no answer, since it does none

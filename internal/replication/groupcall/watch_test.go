@@ -6,11 +6,11 @@ import (
 )
 
 func TestQuestionsThinOutOnlyWhileTheyAreOfNoUse(t *testing.T) {
-	var q questions
+	var q pace
 	now := time.Minute
 	count := func(period time.Duration, useful bool) (asked int) {
 		for end := now + period; now < end; now += time.Millisecond {
-			if q.take(now) {
+			if q.take(askPause, now) {
 				if asked++; useful {
 					q.usefulAt = now
 				}

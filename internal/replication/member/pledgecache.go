@@ -20,6 +20,8 @@ const (
 	// A router asks a store outside its share once that store's pledge covers fewer than this many
 	// more pulses.
 	lastPulses = 3
+	// Of such stores that have left its last request unanswered, it asks silentAsked in a round. A router that is cut off reaches none.
+	silentAsked = 32
 )
 
 // pledgeCache holds the pledges that a router has lately gathered, and its unanswered requests for more.
@@ -28,6 +30,8 @@ type pledgeCache struct {
 	share   map[string]cluster.Pledge // the pledges of its own share of the stores, for the other routers
 	arrived map[string]cluster.Pledge // not yet used to extend the view
 	asking  map[string]bool           // the calls that are open
+	silent  map[string]bool           // the stores whose last answer gave no pledge
+	turn    int                       // the place among the stores from which silent ones are asked next; only the rounds use it
 	changed sched.Watch
 }
 
@@ -51,13 +55,25 @@ func (a *Agent) sharers(view *cluster.View, stores int) (addrs []string, self in
 func (a *Agent) gatherShared(view *cluster.View, stores, routers []string, self int, deadline sched.Deadline) map[string]cluster.Pledge {
 	h, wanted := &a.pledgeCache, a.wantedPledge()
 	runsOut := wanted - int64(view.Settings.Reach()-lastPulses*view.Settings.Pulse())
-	for i, name := range stores {
-		own, addr := i%len(routers) == self, view.Node(name).Addr
-		if own || a.sureOf(name) < runsOut { // even one that is down, since without control no view says that it is back
-			h.ask(a.Runtime, addr, own, func() map[string]cluster.Pledge {
-				return map[string]cluster.Pledge{name: a.askPledge(addr, wanted, pledgeTimeout(view))}
-			})
+	first, retries := h.turn, 0
+	for step := range stores {
+		i := (first + step) % len(stores)
+		name, own, addr := stores[i], i%len(routers) == self, view.Node(stores[i]).Addr
+		if !own && a.sureOf(name) >= runsOut {
+			continue
 		}
+		// Even one that is down is asked, since without control no view says that it is back.
+		if !own && h.isSilent(name) {
+			if retries++; retries > silentAsked {
+				continue
+			}
+			h.turn = i + 1
+		}
+		h.ask(a.Runtime, addr, own, func() map[string]cluster.Pledge {
+			pledge := a.askPledge(addr, wanted, pledgeTimeout(view))
+			h.noteSilence(name, pledge.Disk == 0)
+			return map[string]cluster.Pledge{name: pledge}
+		})
 	}
 	for _, addr := range slices.Delete(routers, self, self+1) {
 		h.ask(a.Runtime, "share of "+addr, false, func() map[string]cluster.Pledge { return a.askShare(addr, view) })
@@ -77,6 +93,21 @@ func (a *Agent) gatherShared(view *cluster.View, stores, routers []string, self 
 // sureOf returns the time below which a store can end no partition that this node does not know of.
 func (a *Agent) sureOf(store string) int64 {
 	return max(a.View().Clock.Horizon, a.HeldPledge(store).Below)
+}
+
+func (h *pledgeCache) isSilent(store string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.silent[store]
+}
+
+func (h *pledgeCache) noteSilence(store string, silent bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.silent == nil {
+		h.silent = map[string]bool{}
+	}
+	h.silent[store] = silent
 }
 
 // ask makes a call in the background, unless the last one with the same key is still open.
@@ -125,4 +156,5 @@ func (h *pledgeCache) forget() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	clear(h.share)
+	clear(h.silent)
 }

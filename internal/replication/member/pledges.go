@@ -59,9 +59,11 @@ func pledgeTimeout(view *cluster.View) time.Duration {
 
 // servedGroups returns the groups whose points this node places or checks.
 func (a *Agent) servedGroups(view *cluster.View) []cluster.Group {
+	placed := view.GroupsBeyondHorizon()
 	return slices.DeleteFunc(slices.Clone(view.Groups[1:]), func(g cluster.Group) bool {
-		return !a.Identity.Has(cluster.Router) &&
-			!slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Node == a.Identity.Name })
+		_, takesPoints := slices.BinarySearch(placed, g.ID)
+		places := takesPoints && a.Identity.Has(cluster.Router)
+		return !places && !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Node == a.Identity.Name })
 	})
 }
 

@@ -13,9 +13,6 @@ const (
 	// eagerPause replaces reportPause while a node with no deputy is not ready, since control may be
 	// waiting for its report.
 	eagerPause = 200 * time.Millisecond
-	// After an attempt that found no leader, a report waits this long for each node of the cluster. All nodes search
-	// at once, and must leave the members time for their election.
-	searchPausePerNode = 250 * time.Microsecond
 )
 
 // KeepReporting tells the control leader how the node is, for as long as it runs. It skips a report that is nil.
@@ -76,12 +73,7 @@ func (a *Agent) report(deputy string, body func() []byte) error {
 
 func (a *Agent) tellLeader(kind rpc.Kind, timeout time.Duration, body func() []byte) (reply []byte, err error) {
 	err = a.CallLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
-		allowed := sched.After(a.Runtime, timeout)
 		reply, err = a.Endpoint.Call(addr, kind, timeout, body())
-		// Control's members do not wait, since a new leader needs their clocks.
-		if err != nil && rpc.LeaderOf(err) == "" && !a.Identity.Has(cluster.Control) {
-			sched.Sleep(a.Runtime, min(allowed.Left(), searchPausePerNode*time.Duration(len(a.View().Nodes))))
-		}
 		return err
 	})
 	return reply, err

@@ -1,9 +1,12 @@
 package health
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -51,22 +54,56 @@ func (p *Probe) CutOffFor() time.Duration {
 
 // watchForCut checks the router's share of the groups whenever its calls or control fall silent.
 func (p *Probe) watchForCut() {
-	for silence := p.agent.Silence(); ; sched.Sleep(p.rt, lookPause) {
+	var answered []timeline.GroupID // in the last check, unless there has been calm since
+	for silence, calmAt := p.agent.Silence(), time.Duration(0); ; sched.Sleep(p.rt, lookPause) {
 		if !silence.HoldsUpCalls() && !p.agent.Overdue() && !p.cutOff() {
+			if p.rt.Elapsed() > calmAt {
+				answered = nil
+			}
 			continue
 		}
-		ids, began, next := p.share(p.agent.View()), p.rt.Elapsed(), sched.After(p.rt, checkPause)
+		began, next := p.rt.Elapsed(), sched.After(p.rt, checkPause)
 		timeout := min(max(lostAfter, lostTrips*time.Duration(p.cut.roundTrip.Load())), probeTimeout)
-		_ = sched.Parallel(p.rt, len(ids), probeWidth, func(i int) error {
-			_, _ = p.agent.CallGroup(ids[i], rpc.KindProbe, timeout, withMajority) // the silence notes any answer
-			return nil
-		})
-		if silence.Since(began) {
+		// While trouble lasts, all routers check again and again. One answer is enough, so each first tries a group that gave one.
+		if len(answered) > 0 {
+			p.check([]timeline.GroupID{answered[p.rt.Rand()%uint64(len(answered))]}, timeout/2)
+		}
+		if !p.reachedSince(began) {
+			answered = p.check(p.share(p.agent.View()), timeout)
+		}
+		if !p.reachedSince(began) {
 			if !p.cutOff() {
 				p.cut.since.Store(int64(began))
 			}
 			p.cut.failedAt.Store(int64(began))
 		}
 		sched.Sleep(p.rt, next.Left())
+		calmAt = p.rt.Elapsed() + 2*checkPause
 	}
+}
+
+// check returns those of some groups that answer in time.
+func (p *Probe) check(ids []timeline.GroupID, timeout time.Duration) (answered []timeline.GroupID) {
+	errs := make([]error, len(ids))
+	_ = sched.Parallel(p.rt, len(ids), probeWidth, func(i int) error {
+		_, errs[i] = p.agent.CallGroup(ids[i], rpc.KindProbe, timeout, withMajority)
+		return nil
+	})
+	for i, err := range errs {
+		if err == nil {
+			answered = append(answered, ids[i])
+		}
+	}
+	return answered
+}
+
+// reachedSince reports whether some group has answered since a moment, or most members of one have, however late. The groups are then
+// slow or leaderless, and another router would do no better.
+func (p *Probe) reachedSince(moment time.Duration) bool {
+	view := p.agent.View()
+	return !p.agent.Silence().Since(moment) || slices.ContainsFunc(p.share(view), func(id timeline.GroupID) bool {
+		members := view.Groups[id].Staying()
+		silent := slices.DeleteFunc(slices.Clone(members), func(m cluster.Member) bool { return p.agent.Endpoint.AnsweredAt(view.Node(m.Node).Addr) > moment })
+		return 2*len(silent) < len(members)
+	})
 }

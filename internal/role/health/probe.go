@@ -137,7 +137,8 @@ func (p *Probe) round() (answered bool) {
 		return nil
 	})
 	// Control cannot pass on what the other routers find when it is the cause, so this covers every group.
-	unsure, now := p.unsureOf(liveGroups(p.agent.View())), p.rt.Elapsed()
+	unsure, _ := p.unsureGroups()
+	now := p.rt.Elapsed()
 	// Time during which this process was paused does not count against a group.
 	began = max(began, now-probeTimeout)
 	p.mu.Lock()
@@ -166,13 +167,15 @@ func (p *Probe) firstAnswer(id timeline.GroupID) {
 	}
 }
 
-// unsureOf returns those of the groups for which the router cannot place a point of the present.
-func (p *Probe) unsureOf(ids []timeline.GroupID) (unsure []timeline.GroupID) {
+// unsureGroups returns the groups that take points of the present, for which the router cannot place those. It reports whether that is all of them.
+func (p *Probe) unsureGroups() (unsure []timeline.GroupID, all bool) {
 	if p.agent.Live() {
-		return nil
+		return nil, false
 	}
 	view, now := p.agent.View(), p.rt.Now()
-	return slices.DeleteFunc(slices.Clone(ids), func(id timeline.GroupID) bool { return view.Pledged(id) > now })
+	ids := view.GroupsBeyondHorizon()
+	unsure = slices.DeleteFunc(slices.Clone(ids), func(id timeline.GroupID) bool { return view.Pledged(id) > now })
+	return unsure, len(unsure) == len(ids)
 }
 
 func unsureError(unsure []timeline.GroupID) error {
@@ -213,14 +216,14 @@ func (p *Probe) Ready() error {
 		}
 	}
 	p.mu.Unlock()
-	switch {
+	switch _, placesNone := p.unsureGroups(); {
 	case len(reached) == 0 && cause == nil:
 		return errors.New("the router has not reached a store yet")
 	case len(reached) == 0:
 		return fmt.Errorf("no group takes writes from this router: %w", cause)
 	case p.cutOff():
 		return errors.New("the router reaches no leader that has a majority")
-	case len(p.unsureOf(reached)) == len(reached):
+	case placesNone:
 		return errors.New("the router has no current horizon")
 	}
 	return nil

@@ -23,10 +23,11 @@ type Endpoint struct {
 	checkOrder func(*Request, string) error
 	times      [1 << 8]*CallTimes
 
-	mu       sync.Mutex
-	lastCall uint64
-	pending  map[uint64]*call
-	onBroken []func(peer string)
+	mu         sync.Mutex
+	lastCall   uint64
+	pending    map[uint64]*call
+	answeredAt map[string]time.Duration // by peer
+	onBroken   []func(peer string)
 }
 
 // call is a Question that waits for its Answer. Whoever takes it out of pending sets its outcome.
@@ -43,7 +44,7 @@ type call struct {
 func NewEndpoint(rt sched.Runtime, net Network) *Endpoint {
 	// Call numbers start at random, so that a late answer to this node's previous process matches no
 	// call of this one.
-	e := &Endpoint{rt: rt, net: net, beat: NewBeat(rt), lastCall: rt.Rand(), pending: map[uint64]*call{}}
+	e := &Endpoint{rt: rt, net: net, beat: NewBeat(rt), lastCall: rt.Rand(), pending: map[uint64]*call{}, answeredAt: map[string]time.Duration{}}
 	for kind := range TimedKinds {
 		e.times[kind] = new(CallTimes)
 	}
@@ -98,6 +99,14 @@ func (e *Endpoint) Congested() time.Duration { return e.net.Congested() }
 
 // Called returns how many calls for a leader have come from other nodes. It grows while callers can reach this node.
 func (e *Endpoint) Called() uint64 { return e.called.Load() }
+
+// AnsweredAt returns the elapsed time at which a peer's last answer came on its main connection, or 0. Even one that came too late
+// for its call shows that the peer is only slow.
+func (e *Endpoint) AnsweredAt(addr string) time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.answeredAt[addr]
+}
 
 // Handle sets the handler for a kind. The handler runs on the connection's reader, or on the caller's task if
 // the node calls itself, and must not block. Calls of a kind that has no handler fail as Unavailable.
@@ -216,6 +225,11 @@ type receiver Endpoint
 func (r *receiver) Receive(from string, header Header, body []byte) {
 	e := (*Endpoint)(r)
 	e.beat.follow(header)
+	if header.Role == Answer && header.Code != Unavailable && !header.Kind.Bulk() {
+		e.mu.Lock()
+		e.answeredAt[from] = e.rt.Elapsed()
+		e.mu.Unlock()
+	}
 	switch {
 	case header.Role != Answer:
 		e.deliver(&Request{From: from, Body: body, header: header})
