@@ -23,7 +23,7 @@ Settling only adds empty objects. Overwriting there would let a drill on copied 
 
 **Cost.** Blanks stay until their time expires: one or two for each file that a change of leader cuts short, and two for each unanswered attempt. `cold-store` synced its folders under one lock for a conditional upload, which would have put all uploads in a queue; it now syncs outside it. The wait, the epochs of `cold-store` and the search for stragglers went.
 
-**Settling came first, and starved the upload.** With 1.5 s for each request and a new leader every 14 s, nothing went cold in 150 s. It now runs in a task of its own. Moving it to the end of the chores would only have starved the settling, until the bound on fallen intents stopped the uploads too.
+**Settling came first, and starved the upload.** With 1.5 s for each request and a new leader every 14 s, nothing went cold in 150 s. It now runs in a task of its own. That alone did not help, since its commit made a manifest due, which took three requests in the middle of the upload. Putting off the commit instead had each short-lived leader settle the same names again. Moving it to the end of the chores would only have starved the settling, until the bound on fallen intents stopped the uploads too.
 
 **A proxy that repeats an answered upload** looks like a new sender. Blanking every dead object until it expires would add about 700 names a day to each group's listing, by count. But a service refuses a signature after 15 minutes, by its own clock. So a sweep blanks only what may be under 40 minutes old, and frees the name later. Only flagged names stay for good. A service that takes unsigned requests has no such bound.
 

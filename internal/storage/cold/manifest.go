@@ -30,7 +30,8 @@ type publication struct {
 // or a rival could take it for one from before the two clusters parted.
 func (k *Keeper) publish() (bool, error) {
 	state, now := k.catalog, k.tier.Runtime.Elapsed()
-	unchanged := state.Edition <= k.published.revision
+	// The settler's edit is not worth holding up an upload for.
+	unchanged := state.Edition <= k.published.revision || k.uploading != 0 && state.Edition == k.settler.revision.Load()
 	if unchanged && now < k.published.due && (k.published.name != "" || !objstore.HoldsData(state)) {
 		return false, nil
 	}

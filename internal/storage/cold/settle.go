@@ -60,6 +60,8 @@ type settler struct {
 	running atomic.Bool
 	// notBefore is the elapsed time until which it rests after a failure. Only the task that has set running uses it.
 	notBefore time.Duration
+	// revision is that of its last edit.
+	revision atomic.Uint64
 }
 
 // tidy ends the intent that a failed chore has left, and begins to settle those of the Keeper's task that have fallen.
@@ -112,7 +114,8 @@ func (k *Keeper) settle(fallen catalog.Unsettled) error {
 		}
 	}
 	// An Abandon with no task changes nothing else.
-	_, err := k.editor.Propose(catalog.Edit{Kind: catalog.Abandon, Settled: fallen.Revision})
+	revision, err := k.editor.Propose(catalog.Edit{Kind: catalog.Abandon, Settled: fallen.Revision})
+	k.settler.revision.Store(revision)
 	return err
 }
 
