@@ -52,6 +52,11 @@ func (c *currentBucket) BlankBeside(name, required string) error {
 	return c.call(func(b bucket.Bucket) error { return bucket.BlankBeside(b, name, required) })
 }
 
+func (c *currentBucket) HonoursRequired() bool {
+	b, _ := c.current() // One that does not open honours nothing.
+	return bucket.HonoursRequired(b)
+}
+
 func (c *currentBucket) PutNewTracked(name string, data []byte) (bool, error) {
 	b, err := c.current()
 	if err != nil {

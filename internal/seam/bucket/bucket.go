@@ -39,6 +39,14 @@ type Conditional interface {
 	DeleteBeside(name, required string) error
 	// BlankBeside is Blank, under the same condition.
 	BlankBeside(name, required string) error
+	// HonoursRequired reports whether the service has shown that it checks that condition.
+	HonoursRequired() bool
+}
+
+// HonoursRequired uses that method of a bucket that has it.
+func HonoursRequired(b Bucket) bool {
+	conditional, ok := b.(Conditional)
+	return ok && conditional.HonoursRequired()
 }
 
 // DeleteBeside uses that method of a bucket that has it, and otherwise Delete.

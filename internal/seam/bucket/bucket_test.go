@@ -145,6 +145,9 @@ func TestAColdStoreDeletesOnlyBesideTheRequiredObject(t *testing.T) {
 			if err := bucket.DeleteBeside(b, "dead", required); err != nil || there() {
 				t.Errorf("a deletion beside the required object gave %v", err)
 			}
+			if honours := bucket.HonoursRequired(b); honours != (name == "cold-store") {
+				t.Errorf("the service seems to honour the condition: %v", honours)
+			}
 		})
 	}
 }

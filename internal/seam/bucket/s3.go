@@ -52,9 +52,11 @@ type S3 struct {
 	bucket string
 	folder string // in front of every name; empty, or ending in a slash
 	// versioning is set once the service has given a version to an object.
-	versioning atomic.Bool
-	patience   time.Duration // callTimeout, which tests lower
-	pacer      pacer
+	versioning      atomic.Bool
+	honoursRequired atomic.Bool
+	digests         digests
+	patience        time.Duration // callTimeout, which tests lower
+	pacer           pacer
 }
 
 // OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
@@ -86,18 +88,19 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 	if roots, err = withBundle(roots); err != nil {
 		return nil, err
 	}
-	core, err := minio.NewCore(u.Host, &minio.Options{
+	s := &S3{bucket: name, folder: folder, patience: callTimeout}
+	transport := withRequired{withTracking{vetted{newTransport(roots), vet}}, &s.honoursRequired}
+	s.core, err = minio.NewCore(u.Host, &minio.Options{
 		Creds:      keyChain(),
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  &yielding{RoundTripper: checkedListings{withRequired{withTracking{vetted{newTransport(roots), vet}}}}},
+		Transport:  &yielding{RoundTripper: checkedListings{withDigests{transport, &s.digests}}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
 	}
-	core.SetS3EnableDualstack(strings.Contains(u.Host, ".dualstack.")) // The library would swap Amazon's host for one that a firewall may not know.
-	s := &S3{core: core, bucket: name, folder: folder, patience: callTimeout}
+	s.core.SetS3EnableDualstack(strings.Contains(u.Host, ".dualstack.")) // The library would swap Amazon's host for one that a firewall may not know.
 	s.pacer.ping = s.ping
 	return s, nil
 }
@@ -142,7 +145,7 @@ func (s *S3) Create() error {
 	return s.describe("create", "", err)
 }
 
-// Put sends the object in one request, with an MD5 that the service checks before it keeps anything.
+// Put sends the object in one request, with a digest that the service checks before it keeps anything.
 func (s *S3) Put(name string, data io.Reader, size int64) error {
 	return s.put(context.Background(), name, data, size, minio.PutObjectOptions{}, func(error) {})
 }
@@ -174,14 +177,16 @@ func (s *S3) put(wanted context.Context, name string, data io.Reader, size int64
 	if err != nil {
 		return s.describe("put", name, err)
 	}
-	options.SendContentMd5, options.DisableContentSha256, options.DisableMultipart = true, true, true
+	options.DisableContentSha256, options.DisableMultipart = true, true
 	options.Progress = uploaded{ctx, &s.pacer}
 	began := time.Now()
 	return s.describe("put", name, patiently(ctx, func() error {
 		if size >= PlacedUpload && time.Since(began) < uploadPatience {
 			ctx.stalled.Reset(s.patience + (maxAttempts+1)*longestPause) // Its pauses are no stall.
 		}
-		info, err := s.core.Client.PutObject(withValues{ctx, wanted}, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
+		info, err := s.digests.put(io.NewSectionReader(source, start, size), options, func(options minio.PutObjectOptions) (minio.UploadInfo, error) {
+			return s.core.Client.PutObject(withValues{ctx, wanted}, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
+		})
 		if info.VersionID != "" {
 			s.versioning.Store(true)
 		}

@@ -4,6 +4,8 @@ import (
 	"encoding/xml"
 	"net/http"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
 // An s3Error is a refusal in S3's vocabulary.
@@ -29,8 +31,8 @@ var (
 	errNoRequired   = refusal(http.StatusPreconditionFailed, "PreconditionFailed", "the bucket lacks the object on which this deletion depends, and may be an older copy")
 	errExists       = refusal(http.StatusPreconditionFailed, "PreconditionFailed", "the object exists already")
 	errMaxKeys      = refusal(http.StatusBadRequest, "InvalidArgument", "max-keys must be a positive integer")
-	errBadDigest    = refusal(http.StatusBadRequest, "BadDigest", "the content does not match its Content-MD5")
-	errNoDigest     = refusal(http.StatusBadRequest, "InvalidDigest", "an upload needs a Content-MD5")
+	errBadDigest    = refusal(http.StatusBadRequest, "BadDigest", "the content does not match its digest")
+	errNoDigest     = refusal(http.StatusBadRequest, bucket.CodeNoDigest, "an upload needs a Content-MD5 or a "+bucket.SHA256Header)
 	errIncomplete   = refusal(http.StatusBadRequest, "IncompleteBody", "the content ended before its Content-Length")
 	errNoLength     = refusal(http.StatusLengthRequired, "MissingContentLength", "an upload needs a Content-Length")
 	errTooLarge     = refusal(http.StatusBadRequest, "EntityTooLarge", "an object holds at most 5 GiB")

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -70,6 +71,9 @@ func (s *Server) Close() error {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(s.config.Delay)
+	if bucket.HasQuickSHA256() {
+		w.Header().Set(bucket.PrefersSHA256Header, "1")
+	}
 	err := s.serve(w, r)
 	if err == nil {
 		return
@@ -139,12 +143,12 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		return s.get(w, r, name)
 	case r.Method == http.MethodPut:
-		if err := s.checkRequired(r, bucket); err != nil {
+		if err := s.checkRequired(w, r, bucket); err != nil {
 			return err
 		}
 		return s.put(w, r, name)
 	case r.Method == http.MethodDelete:
-		if err := s.checkRequired(r, bucket); err != nil {
+		if err := s.checkRequired(w, r, bucket); err != nil {
 			return err
 		}
 		if err := s.dir.remove(name); err != nil {
@@ -158,11 +162,12 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 
 // checkRequired refuses a request if the bucket lacks the object that it requires. So a deletion or a blanking that was
 // delayed cannot hit an older copy of the bucket that has been put back meanwhile.
-func (s *Server) checkRequired(r *http.Request, bucketName string) error {
+func (s *Server) checkRequired(w http.ResponseWriter, r *http.Request, bucketName string) error {
 	key, err := keyIn(r, bucket.RequiredHeader)
 	if key == "" {
 		return err
 	}
+	w.Header().Set(bucket.RequiredHeader, url.QueryEscape(key))
 	file, _, err := s.dir.open(bucketName + "/" + key)
 	if errors.Is(err, errNoSuchKey) {
 		return errNoRequired
@@ -186,12 +191,13 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, name string) error 
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error {
-	digest, err := base64.StdEncoding.DecodeString(r.Header.Get("Content-MD5"))
+	header, sum := digestHeader(r)
+	digest, err := base64.StdEncoding.DecodeString(r.Header.Get(header))
 	condition := r.Header.Get("If-None-Match")
 	switch {
 	case strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING-"):
 		return errUnsupported
-	case err != nil || len(digest) != md5.Size:
+	case err != nil || len(digest) != sum.Size():
 		return errNoDigest
 	case r.Header.Get("If-Match") != "" || condition != "" && condition != "*":
 		return errUnsupported
@@ -205,12 +211,20 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error 
 		return err
 	}
 	defer leave()
-	body := &checkedBody{body: s.whileMoving(w, placed, r.ContentLength), sum: md5.New(), want: digest}
+	body := &checkedBody{body: s.whileMoving(w, placed, r.ContentLength), sum: sum, want: digest}
 	if err := s.dir.put(name, body, condition == "*"); err != nil {
 		return err
 	}
 	w.Header().Set("ETag", strconv.Quote(hex.EncodeToString(digest)))
 	return nil
+}
+
+// digestHeader returns the header that is to have the digest of an upload, and its hash.
+func digestHeader(r *http.Request) (header string, _ hash.Hash) {
+	if r.Header.Get("Content-MD5") == "" && r.Header.Get(bucket.SHA256Header) != "" {
+		return bucket.SHA256Header, sha256.New()
+	}
+	return "Content-MD5", md5.New()
 }
 
 // checkedBody reaches io.EOF only if the whole upload arrived and matches its digest.

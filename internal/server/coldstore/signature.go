@@ -24,14 +24,14 @@ type Key struct {
 }
 
 // verify checks a request's AWS Signature Version 4. The signature covers an upload's content by
-// way of its Content-MD5, which must therefore be signed.
+// way of its digest, which must therefore be signed.
 func (k Key) verify(r *http.Request, now time.Time) error {
 	parts := authorizationPattern.FindStringSubmatch(r.Header.Get("Authorization"))
 	if parts == nil || parts[1] != k.ID {
 		return errSignature
 	}
 	scope, headers, signature := parts[2], strings.Split(parts[3], ";"), parts[4]
-	if r.Header.Get("Content-MD5") != "" && !slices.Contains(headers, "content-md5") {
+	if header, _ := digestHeader(r); r.Header.Get(header) != "" && !slices.Contains(headers, strings.ToLower(header)) {
 		return errSignature
 	}
 	date := r.Header.Get("X-Amz-Date")

@@ -11,7 +11,7 @@ import (
 
 // Between a sweep's listing and a deletion, someone may replace the bucket with an older copy, in which the dead object is the only one
 // with its points. The built-in cold store refuses such a deletion, because the request names a newer object that must exist. Other
-// services have no such condition. So the sweeper also keeps the deleted bytes until it has seen that the newer object is still there,
+// services have no such condition. With those, the sweeper keeps the deleted bytes until it has seen that the newer object is still there,
 // and otherwise uploads them again.
 
 var errWentBack = errors.New("the bucket has lost its newest segment, and may be an older copy")
@@ -56,6 +56,9 @@ func (s *sweeper) deleteDead(o, newest objstore.Object, remove func() error) err
 	b := s.keeper.tier.Bucket
 	if err := s.confirmDeletion(); err != nil {
 		return err
+	}
+	if bucket.HonoursRequired(b.Bucket) {
+		return remove()
 	}
 	var data []byte
 	// The stores still have the points of a copy whose time is hot.

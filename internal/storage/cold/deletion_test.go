@@ -56,6 +56,8 @@ type conditional struct {
 
 func (w conditional) Delete(name string) error { return w.DeleteBeside(name, name) }
 
+func (conditional) HonoursRequired() bool { return true }
+
 func (w conditional) BlankBeside(name, required string) error {
 	if err := w.DeleteBeside(name, required); err != nil {
 		return err
