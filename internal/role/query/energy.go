@@ -211,8 +211,8 @@ func (b *energyBooks) warn() {
 // rows takes the cells out of the grid. Their key is the meter, unless that is nil.
 func (b *energyBooks) rows(meter []byte) cursor {
 	for _, tile := range b.cells.tiles {
-		for i := range tile {
-			b.all.Breaks, b.all.Estimated = b.all.Breaks+tile[i].Breaks, b.all.Estimated || tile[i].Estimated
+		for i := range tile.cells {
+			b.all.Breaks, b.all.Estimated = b.all.Breaks+tile.cells[i].Breaks, b.all.Estimated || tile.cells[i].Estimated
 		}
 	}
 	return b.cells.rows(func(r *Rows, key []byte) {

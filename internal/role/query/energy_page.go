@@ -179,8 +179,8 @@ func (e *energyPage) endMeter() {
 		e.finish(e.integrator.End())
 	}
 	if e.grid.account(); e.req.survey.byMeter {
-		for _, name := range e.grid.names {
-			if e.note = e.grid.appendTile(e.note[:0], name); len(e.note) > 0 {
+		for tile := range e.grid.tiles {
+			if e.note = e.grid.appendTile(e.note[:0], tile); len(e.note) > 0 {
 				e.addNote(noteOfCells, e.id, e.note)
 			}
 		}

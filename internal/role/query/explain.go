@@ -10,8 +10,8 @@ import (
 // cost counts what the stores did for an answer.
 type cost struct{ flags, pages, bytes, scanned int64 }
 
-func (c *cost) add(p *page) {
-	c.flags, c.pages, c.bytes, c.scanned = c.flags|p.flags, c.pages+1, c.bytes+int64(len(p.body)), c.scanned+p.scanned
+func (c *cost) add(p *fetched) {
+	c.flags, c.pages, c.bytes, c.scanned = c.flags|p.flags, c.pages+1, c.bytes+int64(p.size), c.scanned+p.scanned
 }
 
 // Explanation says what an answer has read so far.

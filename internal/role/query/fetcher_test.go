@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -79,5 +80,37 @@ func TestAllGroupsWorkWhileTheWindowIsStillSmall(t *testing.T) {
 	})
 	if waited := took - time.Duration(read)*rowTime; err != nil || read != stored || waited > 600*time.Millisecond {
 		t.Errorf("the reader got %d of %d rows, and waited for %v of simulated time: %v", read, stored, waited, err)
+	}
+}
+
+func TestTheForksOfOneGroupAllWorkUntilTheEnd(t *testing.T) {
+	const cores, pageTime = 4, 35 * time.Millisecond
+	var scheme timeline.Scheme
+	var points []querytest.Point
+	for p := range cores {
+		prefix := string(rune('A' + p))
+		scheme.Begins = append(scheme.Begins, timeline.Partition{ID: timeline.PartitionID(p + 1), Group: 1, Keys: point.PrefixRange(prefix)})
+		for m := range 1000 {
+			points = append(points, querytest.Point{Meter: fmt.Sprintf("%s%03d", prefix, m), Time: begin, Values: querytest.Values(1, 2, 3)})
+		}
+	}
+	scheme.Version, scheme.Begins[0].Keys.Start, scheme.Begins[cores-1].Keys.End = 1, "", ""
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), must(new(timeline.Timeline).Append(scheme)), points)
+	err := sim.Run(1, func(w *sim.World) {
+		rt := w.NewMachine("router").Boot()
+		c.Stores = query.NewServer(rt, admit.NewScheduler(rt, admit.Machine{Cores: cores}))
+		rt.Go(func() {
+			reader := query.NewReader(rt, toilingGroups{pacedGroups{c, rt}})
+			reader.LimitPages(1 << 10)
+			a := must(reader.Run(t.Context(), everything.Reduced(plan.Last{})))
+			rows, err := countRows(a, nil)
+			if atOnce := float64(time.Duration(a.Pages())*pageTime) / float64(rt.Elapsed()); err != nil || rows != len(points) || atOnce < 0.75*cores {
+				t.Errorf("%d rows came in %d pages, %.1f at once: %v", rows, a.Pages(), atOnce, err)
+			}
+		})
+		w.Sleep(time.Hour)
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

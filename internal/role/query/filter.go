@@ -57,6 +57,11 @@ func (s *survey) testsPlace(place int) bool {
 
 func (s *survey) testsIDs() bool { return s != nil && (s.contains != "" || s.testsPlace(placeOfID)) }
 
+func (s *survey) testsLabels() bool {
+	hasList := slices.ContainsFunc(s.match[:], func(values []string) bool { return len(values) > 0 })
+	return hasList || slices.ContainsFunc(s.tests, func(t textTest) bool { return t.place != placeOfID })
+}
+
 func (s *survey) choosesID(meter []byte) bool {
 	for i := range s.tests {
 		if t := &s.tests[i]; t.place == placeOfID && !t.passes(meter) {

@@ -20,7 +20,7 @@ const (
 
 // fork hands parts of what remains of the stream to new streams, so that its store scans them side by side.
 func (s *stream) fork() []*stream {
-	most := func(streams int) int { return min(maxForks, streams/s.answer.unfinished-1, int(s.page.cores)-1) }
+	most := func(streams int) int { return min(maxForks, streams/s.answer.unfinished-1, s.usefulStreams()-1) }
 	if s.page.meters == 0 || !s.req.op.stepped() && s.req.op != opNewest {
 		return nil
 	}
@@ -32,6 +32,23 @@ func (s *stream) fork() []*stream {
 		s.partial, later.partial = true, true
 	}
 	return forks
+}
+
+// usefulStreams returns how many the stream's store can work on at once. In a report with many cells each stream sends them all,
+// so there are only enough to fill the cores that its group shares with the answer's others.
+func (s *stream) usefulStreams() int {
+	cores, view := int(s.page.cores), s.answer.began
+	if !s.req.survey.isReport() || s.req.survey.byMeter || s.page.flags&flagFull == 0 {
+		return cores
+	}
+	stores := map[string]bool{}
+	for _, group := range groupsOf(s.answer.partitions) {
+		for i := 0; int(group) < len(view.Groups) && i < len(view.Groups[group].Members); i++ {
+			stores[view.Groups[group].Members[i].Node] = true
+		}
+	}
+	groupsOfStore := max(1, s.answer.unfinished/max(1, len(stores)))
+	return (cores + groupsOfStore - 1) / groupsOfStore
 }
 
 // keyCuts returns the ids, in order, at which the rest of the stream is known to divide into similar parts.

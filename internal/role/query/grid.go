@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"sort"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -28,9 +30,11 @@ type grid[C any, P cell[C]] struct {
 	steps *steps
 	// first is the number of the report's first step, and width how many steps a tile has.
 	first, width int64
-	// tiles are by name: a key, and then the tile's number in 8 bytes. The names sort as the rows do.
-	tiles     map[string][]C
-	names     []string
+	// The tiles are by name: a key, and then the tile's number in 8 bytes. The names sort as the rows do.
+	tileTable[C]
+	// skipCell, if set, passes an encoded cell, so that addTiles can look ahead. warmth only keeps what warm returns.
+	skipCell  func(*parser)
+	warmth    int
 	cellBytes int
 	// memory is about how many bytes they take.
 	memory int
@@ -50,7 +54,7 @@ type grid[C any, P cell[C]] struct {
 
 // newGrid returns an empty grid for the steps of a span. cellBytes is about the size of a cell.
 func newGrid[C any, P cell[C]](span point.Span, steps *steps, cellBytes int) *grid[C, P] {
-	g := &grid[C, P]{steps: steps, width: 1, tiles: map[string][]C{}, cellBytes: cellBytes}
+	g := &grid[C, P]{steps: steps, width: 1, cellBytes: cellBytes}
 	if span.From < span.To {
 		g.first = steps.number(span.From)
 		g.width = min(tileSteps-1, steps.number(span.To-1)-g.first) + 1
@@ -87,37 +91,36 @@ func (g *grid[C, P]) at(key []byte, t int64) (*C, point.Span) {
 	if uint64(place) >= uint64(len(g.tile)) || !bytes.Equal(key, g.name[:len(g.name)-8]) {
 		g.number, place = (step-g.first)/g.width, (step-g.first)%g.width
 		g.name = binary.BigEndian.AppendUint64(append(g.name[:0], key...), uint64(g.number))
-		g.tile = g.named(g.name)
+		g.tile = g.named(g.name, hashOfTile(key, uint64(g.number)))
 	}
 	return &g.tile[place], g.span
 }
 
-func (g *grid[C, P]) named(name []byte) []C {
-	const tileOverhead = 96
-	tile := g.tiles[string(name)]
+func (g *grid[C, P]) named(name []byte, hash uint64) []C {
+	const tileOverhead = 128
+	tile := g.find(name, hash)
 	if tile == nil {
-		kept := string(name)
-		tile, g.memory = make([]C, g.width), g.memory+int(g.width)*g.cellBytes+len(name)+tileOverhead
-		g.tiles[kept], g.names = tile, append(g.names, kept)
+		tile, g.memory = g.add(name, hash, int(g.width)), g.memory+int(g.width)*g.cellBytes+len(name)+tileOverhead
 	}
 	return tile
 }
 
+func (g *grid[C, P]) isLarge() bool { return len(g.tiles) >= warmTiles }
+
 // grow notes that the cells point to more memory.
 func (g *grid[C, P]) grow(bytes int) { g.memory, g.grown = g.memory+bytes, g.grown+bytes }
 
-func (g *grid[C, P]) cells() int { return len(g.names) * int(g.width) }
+func (g *grid[C, P]) cells() int { return len(g.tiles) * int(g.width) }
 
-func (g *grid[C, P]) clear() {
-	for _, name := range g.names {
-		delete(g.tiles, name)
-	}
-	g.names, g.tile, g.memory, g.grown = g.names[:0], nil, 0, 0
+// clear empties the grid, and returns its tiles.
+func (g *grid[C, P]) clear() []namedTile[C] {
+	g.tile, g.memory, g.grown = nil, 0, 0
+	return g.take()
 }
 
 // appendTile appends a tile's name, a bitmap of its non-empty cells, and those cells.
-func (g *grid[C, P]) appendTile(dst []byte, name string) []byte {
-	tile, filled := g.tiles[name], uint64(0)
+func (g *grid[C, P]) appendTile(dst []byte, index int) []byte {
+	name, tile, filled := g.tiles[index].name(), g.tiles[index].cells, uint64(0)
 	for i := range tile {
 		filled |= uint64(flag(!P(&tile[i]).empty(), 1)) << i
 	}
@@ -132,12 +135,15 @@ func (g *grid[C, P]) appendTile(dst []byte, name string) []byte {
 
 // addTiles adds all the tiles that a parser has left.
 func (g *grid[C, P]) addTiles(p *parser) error {
-	for len(p.Rest) > 0 {
+	for added := 0; len(p.Rest) > 0; added++ {
+		if added%warmNames == 0 && g.skipCell != nil && g.isLarge() {
+			g.warmAhead(p)
+		}
 		name, filled := p.text(), p.Uint()
 		if len(name) < 8 || filled>>g.width != 0 || !g.has(binary.BigEndian.Uint64(name[len(name)-8:]), bits.Len64(filled)) {
 			return errMalformed
 		}
-		for tile := g.named(name); filled != 0; filled &= filled - 1 {
+		for tile := g.named(name, hashOfName(name)); filled != 0; filled &= filled - 1 {
 			P(&tile[bits.TrailingZeros64(filled)]).addFrom(p)
 		}
 	}
@@ -145,6 +151,21 @@ func (g *grid[C, P]) addTiles(p *parser) error {
 		return errMalformed
 	}
 	return nil
+}
+
+// warmAhead warms the next tiles of a parser, and leaves that where it was.
+func (g *grid[C, P]) warmAhead(p *parser) {
+	start, hashes := *p, make([]uint64, 0, warmNames)
+	for len(p.Rest) > 0 && len(hashes) < warmNames {
+		if name := p.text(); len(name) >= 8 {
+			hashes = append(hashes, hashOfName(name))
+		}
+		for range bits.OnesCount64(p.Uint()) {
+			g.skipCell(p)
+		}
+	}
+	*p = start
+	g.warmth += g.warm(hashes)
 }
 
 // has reports whether there are steps for the first n cells of a tile.
@@ -155,18 +176,14 @@ func (g *grid[C, P]) has(tile uint64, n int) bool {
 // rows takes the tiles out of the grid, and returns a cursor with one run for each, in order. It calls begin to start a
 // run, and add for each non-empty cell.
 func (g *grid[C, P]) rows(begin func(*Rows, []byte), add func(*Rows, *C, point.Span)) cursor {
-	slices.Sort(g.names)
-	names, tiles, out := slices.Clone(g.names), make([][]C, len(g.names)), &g.out
-	for i, name := range names {
-		tiles[i] = g.tiles[name]
-	}
-	g.clear()
+	tiles, out := g.clear(), &g.out
+	sort.Slice(tiles, func(a, b int) bool { return bytes.Compare(tiles[a].name(), tiles[b].name()) < 0 })
 	return func() (*Rows, error) {
-		for len(names) > 0 {
-			name := []byte(names[0])
+		for len(tiles) > 0 {
+			name := tiles[0].name()
 			key, first := name[:len(name)-8], g.first+int64(binary.BigEndian.Uint64(name[len(name)-8:]))*g.width
-			tile := tiles[0]
-			names, tiles = names[1:], tiles[1:]
+			tile := tiles[0].cells
+			tiles = tiles[1:]
 			begin(out, key)
 			for i := range tile {
 				if !P(&tile[i]).empty() {

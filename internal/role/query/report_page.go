@@ -54,6 +54,8 @@ type pageGrid[C any, P cell[C]] struct {
 	pager *pager
 	// It has asked for held bytes, and has been granted some.
 	held, granted int
+	// accounted is the most memory that account has seen.
+	accounted int
 }
 
 func newPageGrid[C any, P cell[C]](p *pager, steps *steps, cellBytes int) *pageGrid[C, P] {
@@ -62,11 +64,16 @@ func newPageGrid[C any, P cell[C]](p *pager, steps *steps, cellBytes int) *pageG
 
 // account follows any growth of the grid.
 func (g *pageGrid[C, P]) account() {
-	if p := g.pager; g.memory > g.held {
-		p.starved, g.held = p.starved || !p.hold(g.memory-g.held), g.memory
-		if !p.starved {
+	const holdAhead = 8 << 10
+	p := g.pager
+	if g.memory > g.held {
+		more := g.memory - g.held + holdAhead
+		if p.starved, g.held = p.starved || !p.hold(more), g.held+more; !p.starved {
 			g.granted = g.held
 		}
+	}
+	if g.memory > g.accounted {
+		g.accounted = g.memory
 		if p.unwritten = g.cells()*sentCellBytes*p.req.fields() + g.grown/2; p.req.large {
 			p.req.work = max(p.req.work, g.cells()*cellWork)
 		}
@@ -90,8 +97,8 @@ func (g *pageGrid[C, P]) grant() error {
 func (g *pageGrid[C, P]) finish(head []byte) {
 	p := g.pager
 	body := append(make([]byte, 4, 4+len(head)+p.unwritten+len(p.body)), head...)
-	for i, name := range g.names {
-		if body = g.appendTile(body, name); i%tileSteps == 0 {
+	for i := range g.tiles {
+		if body = g.appendTile(body, i); i%tileSteps == 0 {
 			p.job.Yield()
 		}
 	}

@@ -61,6 +61,8 @@ type roll struct {
 	// labelled says whether it has any label, if the survey is atEnd.
 	labelled bool
 	finder   factFinder
+	// passesAll is set if the survey is known to have no test of labels.
+	passesAll bool
 }
 
 // openRoll returns a roll of the request's ids from its position on.
@@ -85,7 +87,7 @@ func (p *pager) openRoll() (*roll, error) {
 		scan.Hint = s.match
 	}
 	finder, err := p.openFacts(scan.Keys)
-	return &roll{Scanner: file.Scan(scan), survey: s, finder: finder}, err
+	return &roll{Scanner: file.Scan(scan), survey: s, finder: finder, passesAll: !s.testsLabels()}, err
 }
 
 // blameLabels keeps a failure of the labels from being taken for damage to the replica's own files.
@@ -142,6 +144,10 @@ func (r *roll) call(meter []byte, history []labels.Row) bool {
 		}
 		return r.settle()
 	}
+	if len(history) == 1 && history[0].From <= s.span.From { // as for nearly every meter
+		r.addStay(&history[0], s.span.From, s.span.To)
+		return r.settle()
+	}
 	row, from := &unlabelled, s.span.From
 	for i := range history {
 		r.addStay(row, from, min(history[i].From, s.span.To))
@@ -175,7 +181,7 @@ func (r *roll) addStay(row *labels.Row, from, to int64) {
 	if from >= to {
 		return
 	}
-	passes := r.survey.choosesLabels(row)
+	passes := r.passesAll || r.survey.choosesLabels(row)
 	if !passes && !r.survey.throughout {
 		return
 	}

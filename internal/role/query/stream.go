@@ -40,7 +40,7 @@ func (s *stream) receive() (some bool, err error) {
 	if !some || err != nil {
 		return false, err
 	}
-	s.answer.cost.add(&s.page.page)
+	s.answer.cost.add(&s.page)
 	s.answer.doubt(s.group, s.page.doubts)
 	return true, s.nextRun()
 }
@@ -133,6 +133,10 @@ func (s *stream) proceed() error {
 			return err
 		}
 		s.answer.fetcher.begin(&part.pages)
+		if part.divided {
+			// The reader comes to a fork by ids only once it is done with all earlier ids, and its store must not wait for that.
+			s.answer.fetcher.readAhead(&part.pages)
+		}
 	}
 	s.parts = append(s.parts, parts...)
 	if s.unfinished() && !s.answer.few {

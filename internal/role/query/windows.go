@@ -128,6 +128,7 @@ func (c *sampleCell) addFrom(p *parser)          { c.Join(&p.Reader) }
 // An evaluator works out the samples of whole meters, on a store or on a router.
 type evaluator struct {
 	*windowing
+	splitsGroups bool // by further labels
 	// cells is nil in a report by meter.
 	cells *grid[sampleCell, *sampleCell]
 	// points are those of the meter in hand, and part those of one of its series.
@@ -137,12 +138,24 @@ type evaluator struct {
 	note []byte
 	// leaders is set if only the best samples are wanted.
 	leaders *windows.Leaders
+	// waiting are samples on their way to the cells of a large grid. hashes has those of their tiles, and texts their names and meters.
+	waiting []waitingSample
+	hashes  []uint64
+	texts   []byte
+}
+
+type waitingSample struct {
+	value float64
+	place int // in its tile
+	// Its tile's name ends here in the texts, and then its meter.
+	nameEnd, meterEnd int
 }
 
 func newEvaluator(s *survey) *evaluator {
-	e := &evaluator{windowing: s.windowing}
+	e := &evaluator{windowing: s.windowing, splitsGroups: len(s.by) > s.windowing.groupLabels}
 	if !s.byMeter {
 		e.cells = newGrid[sampleCell](point.Span{To: int64(e.Count)}, &windowNumbers, sampleCellBytes)
+		e.cells.skipCell = func(p *parser) { windows.Skip(&p.Reader) }
 	} else if e.Best != 0 {
 		e.leaders = windows.NewLeaders(e.Best, e.Count)
 	}
@@ -208,22 +221,59 @@ func (e *evaluator) keep(meter, key []byte) {
 		for _, s := range e.samples {
 			e.note, previous = appendFloat(binary.AppendUvarint(e.note, uint64(s.Window-previous)), s.Value), s.Window
 		}
+	case len(e.samples) == 1 && e.cells.isLarge():
+		e.wait(e.groupOf(key), meter, e.samples[0])
 	default:
-		key = firstValues(key, e.groupLabels)
+		key = e.groupOf(key)
 		for _, s := range e.samples {
 			cell, _ := e.cells.at(key, int64(s.Window))
-			cell.Add(e.Across.Kind, s.Value, meter)
-		}
-		if e.Across.Kind == plan.Quantile {
-			e.cells.grow(len(e.samples) * windows.SampleBytes)
+			e.tally(cell, s.Value, meter)
 		}
 	}
 }
 
-// firstValues returns the part of a key that has so many labels.
-func firstValues(key []byte, labels int) []byte {
+func (e *evaluator) tally(cell *sampleCell, sample float64, meter []byte) {
+	if cell.Add(e.Across.Kind, sample, meter); e.Across.Kind == plan.Quantile {
+		e.cells.grow(windows.SampleBytes)
+	}
+}
+
+// wait holds a sample back until the cells of several can be fetched together.
+func (e *evaluator) wait(key, meter []byte, s windows.Sample) {
+	tile, place := uint64(s.Window/tileSteps), s.Window%tileSteps
+	e.texts = binary.BigEndian.AppendUint64(append(e.texts, key...), tile)
+	nameEnd := len(e.texts)
+	if s.Value == 0 { // Only then does the meter matter.
+		e.texts = append(e.texts, meter...)
+	}
+	e.waiting, e.hashes = append(e.waiting, waitingSample{s.Value, place, nameEnd, len(e.texts)}), append(e.hashes, hashOfTile(key, tile))
+	if len(e.waiting) == warmNames {
+		e.flush()
+	}
+}
+
+// flush puts the samples that wait into their cells.
+func (e *evaluator) flush() {
+	if len(e.waiting) == 0 {
+		return
+	}
+	e.cells.warmth += e.cells.warm(e.hashes)
+	start := 0
+	for i, s := range e.waiting {
+		tile := e.cells.named(e.texts[start:s.nameEnd], e.hashes[i])
+		e.tally(&tile[s.place], s.value, e.texts[s.nameEnd:s.meterEnd])
+		start = s.meterEnd
+	}
+	e.waiting, e.hashes, e.texts = e.waiting[:0], e.hashes[:0], e.texts[:0]
+}
+
+// groupOf returns the part of a series' key that makes its group.
+func (e *evaluator) groupOf(key []byte) []byte {
+	if !e.splitsGroups {
+		return key
+	}
 	end := 0
-	for range labels {
+	for range e.groupLabels {
 		end += bytes.IndexByte(key[end:], valueEnd) + 1
 	}
 	return key[:end]
@@ -325,6 +375,7 @@ func (b *windowBooks) groups() cursor {
 	if b.cells == nil {
 		return noRows
 	}
+	b.flush()
 	begin := func(r *Rows, key []byte) { r.Labels, r.Times, r.Samples = key, r.Times[:0], r.Samples[:0] }
 	return b.cells.rows(begin, func(r *Rows, c *sampleCell, window point.Span) {
 		r.Times, r.Samples = append(r.Times, b.End(int(window.From))), append(r.Samples, c.Result(b.Across.Rank))

@@ -50,6 +50,7 @@ func (p *pager) fillWindows() error {
 			return err
 		}
 		if rows == nil {
+			w.flush()
 			w.grid.finish(nil)
 			return nil
 		}

@@ -97,7 +97,7 @@ type foldedGroup struct {
 }
 
 // tallySamples is what a windows.Tally takes, counted in samples.
-const tallySamples = 3
+const tallySamples = 2
 
 func newFold(u *use, g grid, b *budget) *fold {
 	g.step = max(1, g.step)

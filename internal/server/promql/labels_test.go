@@ -324,7 +324,7 @@ func TestAFleetThatDoesNotFitTheEngineIsGroupedByItsLabels(t *testing.T) {
 	for i := range size {
 		meter := fmt.Sprintf("m%06d", i)
 		points = append(points, querytest.Point{Meter: meter, Time: hour, Values: querytest.Values(230, float64(i), 20)})
-		rows = append(rows, querytest.LabelRow{Meter: meter, Values: []string{fmt.Sprint("F", i%2)}})
+		rows = append(rows, querytest.LabelRow{Meter: meter, Values: []string{fmt.Sprint("F", i%2), strings.Repeat("T", i%5000%40) + fmt.Sprint(i%5000)}})
 	}
 	// A thousand have no temperature in their last row.
 	for _, p := range points[1000:2000] {
@@ -332,7 +332,7 @@ func TestAFleetThatDoesNotFitTheEngineIsGroupedByItsLabels(t *testing.T) {
 		p.Values[2] = point.Missing
 	}
 	c := counted{querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), points), new(atomic.Int64)}
-	c.ImportLabels([]string{"feeder"}, rows)
+	c.ImportLabels([]string{"feeder", "transformer"}, rows)
 	engine := NewEngine(query.NewReader(sched.Real{}, c))
 	for expr, want := range map[string]struct {
 		values string
@@ -341,6 +341,8 @@ func TestAFleetThatDoesNotFitTheEngineIsGroupedByItsLabels(t *testing.T) {
 		`sum by (feeder) (load) / 1e5`:                 {"[100000 100001]", 1e3},
 		`count by (feeder) (temperature)`:              {"[100000 100001]", 1e3},
 		`max(load{meter=~".*12345.*"})`:                {"[123459]", 1e3},
+		`count(count by (transformer) (load) == 40)`:   {"[4999]", math.MaxInt64},
+		`sum(min by (transformer) (load))`:             {"[1.24975e+07]", math.MaxInt64},
 		`quantile(0.25, load)`:                         {"[50000]", 9 * size},
 		`bottomk by (feeder) (1, load)`:                {"[0 1]", 40 * size},
 		`quantile by (feeder) (1, load + temperature)`: {"[200019 200020]", math.MaxInt64},

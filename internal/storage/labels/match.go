@@ -12,8 +12,8 @@ type Match [MaxLabels][]string
 
 // Has reports whether a row matches.
 func (m *Match) Has(row *Row) bool {
-	for label, values := range m {
-		if len(values) > 0 && !isAmong(values, row.Values[label]) {
+	for label := range m {
+		if len(m[label]) > 0 && !isAmong(m[label], row.Values[label]) {
 			return false
 		}
 	}

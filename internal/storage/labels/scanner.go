@@ -2,7 +2,6 @@ package labels
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"sort"
@@ -117,6 +116,11 @@ func (s *Scanner) Passed() int { return s.passed }
 // Find returns the history of a meter within the scan's keys, which is empty if it has none. Meters must be asked for in order, and
 // Next must not be used.
 func (s *Scanner) Find(meter []byte) []Row {
+	// Mostly every meter has labels, so it is the next.
+	if len(s.window) > 0 && s.row < s.window[0].rows && bytes.Equal(s.window[0].chunks[meterChunk].at(s.row), meter) {
+		s.take(&s.window[0])
+		return s.Rows
+	}
 	if bytes.Equal(s.Meter, meter) {
 		return s.Rows
 	}
@@ -168,11 +172,13 @@ func (s *Scanner) skipUnlikely(b *openBlock) {
 func (s *Scanner) take(b *openBlock) {
 	s.Meter, s.Rows = b.chunks[meterChunk].at(s.row), s.Rows[:0]
 	for same := true; same; same = s.row < b.rows && bytes.Equal(b.chunks[meterChunk].at(s.row), s.Meter) {
-		var date [8]byte
-		copy(date[:], b.chunks[dateChunk].at(s.row))
+		var date uint64
+		for i, part := range b.chunks[dateChunk].at(s.row) {
+			date |= uint64(part) << (8 * i)
+		}
 		s.Rows = slices.Grow(s.Rows, 1)[:len(s.Rows)+1]
 		row := &s.Rows[len(s.Rows)-1]
-		row.From, row.Blank = int64(binary.LittleEndian.Uint64(date[:])>>1), date[0]&1 != 0
+		row.From, row.Blank = int64(date>>1), date&1 != 0
 		for _, label := range s.scan.Labels {
 			row.Values[label] = b.chunks[firstLabelChunk+label].at(s.row)
 		}

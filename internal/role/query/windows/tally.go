@@ -12,16 +12,14 @@ import (
 )
 
 // A Tally is a partial aggregate of the samples that some series have at one time. Tallies can be joined in any order. The zero
-// Tally is empty.
+// Tally is empty. It takes half a line of the processor's cache.
 type Tally struct {
-	count int64
+	count uint32
 	kind  plan.AggregateKind
 	// value is a sum, an extreme or, for a variance, the mean. rest is the sum's rounding error, or the sum of the squared distances
 	// from that mean.
 	value, rest float64
-	// scaled is the sum by meanScale.
-	scaled float64
-	more   *rarities
+	more        *rarities
 }
 
 // rarities are what most tallies do without.
@@ -30,10 +28,12 @@ type rarities struct {
 	samples []float64
 	// zeroOf is the meter of an extreme that is zero. Prometheus takes 0 and -0 for equal, and keeps that of the first series.
 	zeroOf string
+	// huge is the sum of an average's huge samples, by hugeScale.
+	huge float64
 }
 
-// meanScale keeps a sum for a mean finite.
-const meanScale = 0x1p-64
+// An average adds the samples beyond hugeSample apart, by hugeScale, so that no sum overflows.
+const hugeSample, hugeScale = 0x1p900, 0x1p-64
 
 // SampleBytes is what each sample adds to the memory of a quantile, whose list grows by doubling.
 const SampleBytes = 16
@@ -48,12 +48,22 @@ func (t *Tally) rare() *rarities {
 	return t.more
 }
 
+func (t *Tally) hugeSum() float64 {
+	if t.more == nil {
+		return 0
+	}
+	return t.more.huge
+}
+
 // Add takes a meter's sample. The meter may be empty if samples come in order of meter.
 func (t *Tally) Add(kind plan.AggregateKind, sample float64, meter []byte) {
 	switch t.kind = kind; kind {
 	case plan.Total, plan.Average:
-		t.value, t.rest = kahansum.Inc(sample, t.value, t.rest)
-		t.scaled += sample * meanScale
+		if kind == plan.Average && math.Abs(sample) > hugeSample {
+			t.rare().huge += sample * hugeScale
+		} else {
+			t.value, t.rest = kahansum.Inc(sample, t.value, t.rest)
+		}
 	case plan.Least, plan.Greatest:
 		t.challenge(sample, meter)
 	case plan.Variance, plan.Deviation:
@@ -76,7 +86,7 @@ func (t *Tally) challenge(sample float64, meter []byte) {
 }
 
 // spread joins so many samples to a variance, by their mean and the sum of their squared distances from it.
-func (t *Tally) spread(count int64, mean, squares float64) {
+func (t *Tally) spread(count uint32, mean, squares float64) {
 	if t.count == 0 {
 		t.value, t.rest = mean, squares
 		return
@@ -108,7 +118,7 @@ func (t *Tally) Append(dst []byte) []byte {
 	case plan.Total, plan.Variance, plan.Deviation:
 		return appendFloats(dst, t.value, t.rest)
 	case plan.Average:
-		return appendFloats(dst, t.value, t.rest, t.scaled)
+		return appendFloats(dst, t.value, t.rest, t.hugeSum())
 	case plan.Quantile:
 		return appendFloats(dst, t.more.samples...)
 	case plan.Least, plan.Greatest:
@@ -121,8 +131,8 @@ func (t *Tally) Append(dst []byte) []byte {
 
 // Join adds a tally that Append encoded.
 func (t *Tally) Join(r *varint.Reader) {
-	kind, count := plan.AggregateKind(r.Below(int(plan.AggregateKinds))), int64(r.Uint())
-	if count <= 0 || count > math.MaxInt32 || t.count > 0 && kind != t.kind {
+	kind, count := plan.AggregateKind(r.Below(int(plan.AggregateKinds))), uint32(r.Below(math.MaxInt32))
+	if count == 0 || t.count > math.MaxInt32 || t.count > 0 && kind != t.kind {
 		r.Fail()
 		return
 	}
@@ -130,13 +140,15 @@ func (t *Tally) Join(r *varint.Reader) {
 	case plan.Total, plan.Average:
 		t.value, t.rest = kahansum.Inc(readFloat(r), t.value, t.rest)
 		if t.rest += readFloat(r); kind == plan.Average {
-			t.scaled += readFloat(r)
+			if huge := readFloat(r); huge != 0 {
+				t.rare().huge += huge
+			}
 		}
 	case plan.Variance, plan.Deviation:
 		t.spread(count, readFloat(r), readFloat(r))
 	case plan.Quantile:
 		more := t.rare()
-		for i := int64(0); i < count && !r.Bad; i++ {
+		for i := uint32(0); i < count && !r.Bad; i++ {
 			more.samples = append(more.samples, readFloat(r))
 		}
 	case plan.Least, plan.Greatest:
@@ -150,6 +162,22 @@ func (t *Tally) Join(r *varint.Reader) {
 	t.count += count
 }
 
+// Skip passes a tally that Append encoded.
+func Skip(r *varint.Reader) {
+	switch kind, count := plan.AggregateKind(r.Uint()), r.Below(math.MaxInt32); kind {
+	case plan.Total, plan.Variance, plan.Deviation:
+		r.Take(2 * 8)
+	case plan.Average:
+		r.Take(3 * 8)
+	case plan.Quantile:
+		r.Take(count * 8)
+	case plan.Least, plan.Greatest:
+		if readFloat(r) == 0 {
+			r.Bytes()
+		}
+	}
+}
+
 // Result returns the aggregate of a tally that is not empty. The rank is that of a quantile.
 func (t *Tally) Result(rank float64) float64 {
 	count := float64(t.count)
@@ -157,10 +185,7 @@ func (t *Tally) Result(rank float64) float64 {
 	case plan.Total:
 		return t.value + t.rest
 	case plan.Average:
-		if sum := t.value + t.rest; !math.IsInf(sum, 0) && !math.IsNaN(sum) {
-			return sum / count
-		}
-		return t.scaled / count / meanScale
+		return (t.value+t.rest)/count + t.hugeSum()/count/hugeScale
 	case plan.Size:
 		return count
 	case plan.Exists:
