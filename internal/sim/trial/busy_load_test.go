@@ -175,7 +175,10 @@ func (b *busySite) keepAskingForMeters(starts []string) {
 	for !b.quiet {
 		b.awaitNext(b.queries)
 		h, meter := pick(b.World, b.routerHosts...), pick(b.World, starts...)+"1000001"
+		read := &sentRequest{due: b.Elapsed()}
+		b.reads = append(b.reads, read)
 		h.spawn(func() {
+			defer func() { read.took = b.Elapsed() - read.due }()
 			selector := point.Selector{Meters: []string{meter}, From: b.Now() - int64(time.Minute), To: b.Now()}
 			answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: selector, Terms: plan.Terms{Timeout: readTimeout}})
 			if err == nil {

@@ -48,10 +48,14 @@ func (p phase) has(at time.Duration) bool {
 }
 
 // wait returns a quantile of the waits of the phase's requests. One that is still open counts until now.
-func (p phase) wait(quantile float64) time.Duration {
+func (p phase) wait(quantile float64) time.Duration { return p.waitOf(p.site.sent, quantile) }
+
+func (p phase) waitOf(requests []*sentRequest, quantile float64) time.Duration {
 	var waits []time.Duration
-	for _, r := range p.requests() {
-		waits = append(waits, cmp.Or(r.took, p.site.Elapsed()-r.due))
+	for _, r := range requests {
+		if p.has(r.due) {
+			waits = append(waits, cmp.Or(r.took, p.site.Elapsed()-r.due))
+		}
 	}
 	if len(waits) == 0 {
 		return 0
@@ -110,6 +114,9 @@ func (p phase) String() string {
 	var out strings.Builder
 	fmt.Fprintf(&out, "%s, seconds %d to %d: %d groups, %d elections, %d gave way; %.0f points/s; waits p50 %v p99 %v max %v; %d of %d refused\n",
 		p.name, p.from, p.to, p.front, p.elections, p.gaveWay, p.goodput(), p.wait(0.5), p.wait(0.99), p.wait(1), p.refused(), len(p.requests()))
+	if reads := p.site.reads; len(reads) > 0 {
+		fmt.Fprintf(&out, "  reads of one meter: p50 %v p99 %v\n", p.waitOf(reads, 0.5), p.waitOf(reads, 0.99))
+	}
 	for _, role := range []cluster.Role{cluster.Store, cluster.Router, cluster.Control} {
 		hosts := p.site.with(role)
 		sum, each, peers, busiest := p.sum(hosts...), len(hosts)*(p.to-p.from), 0, 0.0

@@ -47,8 +47,8 @@ type busySite struct {
 	// logged has the nodes' logs since the last phase.
 	logged bytes.Buffer
 	// surge multiplies the load, and may be changed at any time.
-	surge float64
-	sent  []*sentRequest
+	surge       float64
+	sent, reads []*sentRequest
 }
 
 // newBusySite forms a cluster, and starts its load. It copies the nodes' logs to log, unless that is nil.
