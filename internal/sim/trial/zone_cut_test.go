@@ -124,6 +124,16 @@ func TestARouterFetchesWhatItMissedOnlyAFewTimesWhenItsZoneReturns(test *testing
 		router := t.with(cluster.Router)[0]
 		mend := t.sever(t.where(func(h *host) bool { return h.Zone == router.Zone }), t.where(func(h *host) bool { return h.Zone != router.Zone }))
 		w.Sleep(8 * time.Second)
+		t.await("making a large scheme", recoveryLimit, func() error {
+			h := t.site.controlLeader()
+			current := h.node.Agent.View().Timeline.Current()
+			last := current[len(current)-1]
+			split := cluster.Change{Split: last.ID}
+			for i := range 1000 {
+				split.At = append(split.At, fmt.Sprintf("%s/%04d", last.Keys.Start, i))
+			}
+			return t.ask(h, func() error { return t.change(h, cluster.ChangeRequest{Changes: []cluster.Change{split}}) })
+		})
 		missed, _ := json.Marshal(t.site.controlLeader().node.Agent.View().Since(router.node.Agent.View().Position()))
 		before := router.process.Network().Stats().BytesReceived
 		// The stores are heard first, and each of them shows a newer view.
