@@ -21,7 +21,7 @@ const (
 	largePages, coldLists = 4, 8
 	// The queue of large answers favours those that have cost least. For each fourfold rise of its answer's work beyond smallWork, a page
 	// lets a whole queue of later ones pass, but at most mostRounds.
-	mostRounds = 3
+	mostRounds = 2
 	// workTime is about what a unit of work takes.
 	workTime = 25 * time.Nanosecond
 	// A page may hold ownStepMemory of sums. What it needs beyond that comes from the memory that all pages share.

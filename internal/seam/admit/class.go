@@ -37,7 +37,7 @@ type weighting struct{ floor, due, ceiling float64 }
 
 var weightings = [Classes]weighting{
 	Query:     {floor: liveWeight},
-	LongQuery: {floor: 25},
+	LongQuery: {floor: 40},
 	Scan:      {floor: 20},
 	Flush:     {floor: 15, due: 30, ceiling: liveWeight},
 	CatchUp:   {floor: 5, due: 10, ceiling: liveWeight},

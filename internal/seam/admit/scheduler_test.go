@@ -131,7 +131,7 @@ func TestEveryClassHasItsFloorOfAFullCore(t *testing.T) {
 			}
 		}
 		classes, live := c.shares()
-		for class, weight := range [admit.Classes]float64{1, 0.25, 0.2, 0.15, 0.05, 0.05} {
+		for class, weight := range [admit.Classes]float64{1, 0.4, 0.2, 0.15, 0.05, 0.05} {
 			// A duty's Jobs also get a slice in each second.
 			if got := classes[class] / live; got < 0.9*weight || got > weight+0.15 {
 				t.Errorf("%v got %.2f of what live work got; want %v", admit.Class(class), got, weight)
@@ -146,7 +146,7 @@ func TestHundredsOfWaitingQueriesKeepToTheirShare(t *testing.T) {
 			c.start(admit.Query, time.Second, time.Hour, nil)
 		}
 		c.w.Sleep(2 * time.Second)
-		if classes, live := c.shares(); !near(live, 0.8) || !near(classes[admit.LongQuery], 0.2) {
+		if classes, live := c.shares(); !near(live, 0.71) || !near(classes[admit.LongQuery], 0.29) {
 			t.Errorf("queries that run on took %.2f of a core that writes fill, and left %.2f", classes, live)
 		}
 	})
