@@ -44,9 +44,9 @@ type applier struct {
 		times               [sheet.MaxPoints]int64
 	}
 
-	suspects []placed // the points that may have come before
-	deferred []placed // those of them that the files may hold
-	probes   [run.MaxProbes]run.Probe
+	suspects []placed                 // the points that may have come before
+	probes   [run.MaxProbes]run.Probe // for each of them
+	filed    [run.MaxProbes]*run.Probe
 	sought   []sought
 	stored   row // of the suspect in hand
 	offered  point.Sparse
@@ -83,13 +83,13 @@ func (w *Window) Apply(pts *sheet.Points, outcomes []point.Outcome) (added int64
 	a.version, a.pts, a.outcomes = w.acquire(), pts, outcomes
 	defer a.version.Release()
 	w.followCut(a.version.live())
-	a.added, a.novel, a.deferred = 0, a.novel[:0], a.deferred[:0]
+	a.added, a.novel, a.sought = 0, a.novel[:0], a.sought[:0]
 	clear(outcomes[:pts.Len()]) // to Stored
 	for i := 0; i < len(pts.Sheets) && err == nil; i++ {
 		err = a.applySheet(&pts.Sheets[i])
 	}
-	if err == nil && len(a.deferred) > 0 {
-		err = a.applyDeferred()
+	if err == nil && len(a.sought) > 0 {
+		err = a.applySought()
 	}
 	live := a.version.live()
 	w.count(live.table)
@@ -141,7 +141,7 @@ func (a *applier) applySheet(s *sheet.Sheet) error {
 		a.added += int64(fresh)
 		m.count(fresh, a.oldest, a.newest, times[len(m.times)%len(times)])
 	}
-	return a.applySuspects()
+	return a.applySuspects(s)
 }
 
 // number sets the numbers of a sheet's meters, and adds those that are new. It refuses the points that are below the floor, and

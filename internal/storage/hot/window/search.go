@@ -40,10 +40,9 @@ func (s *searcher) follow(c *contents) {
 }
 
 // probe looks for at most run.MaxProbes points in what has been recalled of the files. The latest run that has a point has all of it.
-func (s *searcher) probe(c *contents, probes []run.Probe) {
+func (s *searcher) probe(c *contents, probes []*run.Probe) {
 	oldest, newest := int64(math.MaxInt64), int64(0)
-	for i := range probes {
-		p := &probes[i]
+	for _, p := range probes {
 		oldest, newest = min(oldest, p.From), max(newest, p.From)
 		p.Unknown = slices.ContainsFunc(c.blocks, func(b *Block) bool { return b.overlaps(p.From, p.To) })
 	}
@@ -53,8 +52,8 @@ func (s *searcher) probe(c *contents, probes []run.Probe) {
 			continue
 		}
 		open := buffer[:0]
-		for i := range probes {
-			if p := &probes[i]; p.IsOpen() && s.mayHold(r, p.From) {
+		for _, p := range probes {
+			if p.IsOpen() && s.mayHold(r, p.From) {
 				open = append(open, p)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
@@ -24,16 +25,69 @@ type sought struct {
 	id  []byte
 }
 
-// applySuspects settles the suspects of the current sheet, or defers those that the files may hold.
-func (a *applier) applySuspects() error {
-	for _, s := range a.suspects {
-		if a.mayBeInFiles(s) {
-			a.deferred = append(a.deferred, s)
-		} else if err := a.settle(s, a.findInMemory(s)); err != nil {
-			return err
+// applySuspects settles the suspects of a sheet that memory knows enough of, and leaves the others to be sought. That cannot change the
+// outcome of an earlier one of the same point which is sought: either nothing is known of the point, or that one has a field that the files
+// lack, and then no later one with such a field is settled here either.
+func (a *applier) applySuspects(in *sheet.Sheet) (err error) {
+	probes := a.probeSuspects()
+	for i := 0; i < len(probes) && err == nil; i++ {
+		s, p := a.suspects[i], &probes[i]
+		holder, packed := a.findInMemory(s), a.packedRow(in, s)
+		switch {
+		case holder != nil:
+			err = a.settle(s, holder)
+		case p.Unknown:
+			a.sought = append(a.sought, sought{s, point.LeadKey(p.ID), p.ID})
+		case p.Row == nil && packed != nil:
+			m, time := a.version.live(), a.pts.Times[s.at]
+			err = m.put(s.meter, a.pts.Partitions[s.at], a.packed.frame, packed)
+			a.added++
+			m.count(1, time, time, time)
+		case p.Row == nil:
+			err = a.settle(s, nil)
+		case packed != nil && a.packed.Layout == p.Frame.Layout && p.Frame.SameValues(p.Row, packed):
+			a.outcomes[s.at] = point.Repeat
+		default:
+			err = a.settleRecalled(s, p)
 		}
 	}
-	return nil
+	return err
+}
+
+// probeSuspects returns what the recalled pages say of each suspect.
+func (a *applier) probeSuspects() []run.Probe {
+	probes, filed := a.probes[:len(a.suspects)], a.filed[:0]
+	for i, s := range a.suspects {
+		if probes[i] = (run.Probe{}); a.mayBeInFiles(s) {
+			time := a.pts.Times[s.at]
+			probes[i].Want, filed = run.Want{ID: a.idOf(s), From: time, To: time + 1, Number: s.meter}, append(filed, &probes[i])
+		}
+	}
+	if len(filed) > 0 {
+		a.searcher.follow(&a.version.contents)
+		a.searcher.probe(&a.version.contents, filed)
+	}
+	return probes
+}
+
+// packedRow returns the words that applyShape has made of a suspect, or nil if they are not at hand.
+func (a *applier) packedRow(in *sheet.Sheet, s placed) []uint64 {
+	p, i := &a.packed, s.at-in.From
+	if len(in.Shapes) > 1 || i < len(p.Misfit) && p.Misfit[i] {
+		return nil
+	}
+	return p.Rows[i*p.Words:][:p.Words]
+}
+
+// settleRecalled settles a suspect that a probe has found. One with a further field may be written again, and only the file has its partition.
+func (a *applier) settleRecalled(s placed, p *run.Probe) error {
+	a.stored.found = true
+	p.Frame.Join(&a.stored.Sparse, p.Row)
+	if a.pts.Row(&a.offered, s.at); a.offered.Fields&^a.stored.Fields != 0 {
+		a.sought = append(a.sought, sought{s, point.LeadKey(p.ID), p.ID})
+		return nil
+	}
+	return a.settle(s, nil)
 }
 
 func (a *applier) mayBeInFiles(s placed) bool {
@@ -58,46 +112,6 @@ func (a *applier) findInMemory(s placed) *memtable {
 		}
 		if m.find(stored, meter, time, false); stored.found {
 			return m
-		}
-	}
-	return nil
-}
-
-// applyDeferred settles first the suspects that need no read, and then the others.
-func (a *applier) applyDeferred() error {
-	a.sought = a.sought[:0]
-	a.searcher.follow(&a.version.contents)
-	for some := range slices.Chunk(a.deferred, run.MaxProbes) {
-		if err := a.applyRecalled(some); err != nil {
-			return err
-		}
-	}
-	return a.applySought()
-}
-
-// applyRecalled settles the suspects that memory knows enough of. That cannot change the outcome of an earlier one of the same point which
-// it leaves to be sought, since that one has a field that the files lack, and then no later one with such a field is settled here either.
-func (a *applier) applyRecalled(suspects []placed) error {
-	probes := a.probes[:len(suspects)]
-	for i, s := range suspects {
-		time := a.pts.Times[s.at]
-		probes[i] = run.Probe{Want: run.Want{ID: a.idOf(s), From: time, To: time + 1, Number: s.meter}}
-	}
-	a.searcher.probe(&a.version.contents, probes)
-	a.lock.Lock()
-	defer a.lock.Unlock()
-	for i, s := range suspects {
-		p, holder := &probes[i], a.findInMemory(s)
-		a.pts.Row(&a.offered, s.at)
-		if holder == nil && p.Row != nil {
-			a.stored.found = true
-			p.Frame.Join(&a.stored.Sparse, p.Row)
-			p.Unknown = a.offered.Fields&^a.stored.Fields != 0 // It may be written again, and only the file has its partition.
-		}
-		if holder == nil && p.Unknown {
-			a.sought = append(a.sought, sought{s, point.LeadKey(p.ID), p.ID})
-		} else if err := a.settleOffered(s, holder); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -144,13 +158,8 @@ func (a *applier) applySought() (unread error) {
 
 // settle sets a suspect's outcome, given which memtable has what is stored of it, and stores what is new.
 func (a *applier) settle(s placed, holder *memtable) error {
-	a.pts.Row(&a.offered, s.at)
-	return a.settleOffered(s, holder)
-}
-
-// settleOffered is settle once offered has the suspect's values.
-func (a *applier) settleOffered(s placed, holder *memtable) error {
 	stored, time, m := &a.stored, a.pts.Times[s.at], a.version.live()
+	a.pts.Row(&a.offered, s.at)
 	a.outcomes[s.at] = join(&stored.Sparse, &a.offered)
 	switch {
 	case a.outcomes[s.at] != point.Stored:

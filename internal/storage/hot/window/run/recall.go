@@ -102,6 +102,7 @@ func (c *Recall) recall(own *recalledRun, held *cursor) recalledPage {
 			own.frames = append(own.frames, s.Frame)
 		}
 	}
+	joinPieces(b)
 	size := len(b.Pieces) + len(b.Words)
 	if len(b.Pieces) == 0 || size >= 1<<placeBits || len(own.frames) > 1<<frameBits || !c.take(8*int64(size)) {
 		return recalledPage{}
@@ -120,6 +121,19 @@ func (c *Recall) recall(own *recalledRun, held *cursor) recalledPage {
 	}
 	copy(words[len(b.Pieces):], b.Words)
 	return recalledPage{address: address, pieces: uint16(len(b.Pieces))}
+}
+
+// joinPieces makes one piece of those that follow each other in a meter's time, whatever their partitions.
+func joinPieces(b *word.Batch) {
+	joined := b.Pieces[:0]
+	for _, p := range b.Pieces {
+		if n := len(joined) - 1; n >= 0 && joined[n].Meter == p.Meter && joined[n].Frame == p.Frame && p.Time(b.Words[int(p.At)-p.Words]) < p.Time(b.Words[p.At]) {
+			joined[n].Rows += p.Rows
+		} else {
+			joined = append(joined, p)
+		}
+	}
+	b.Pieces = joined
 }
 
 // take gets memory, if need be from the run that has been idle longest. Runs that are in use keep theirs, or each would push the next out.

@@ -94,6 +94,11 @@ func Plain(fields point.FieldSet) *Layout {
 // IsPlain reports whether Plain has made the layout.
 func (l *Layout) IsPlain() bool { return l.TimeMask == math.MaxInt64 }
 
+// SameValues reports whether two rows have the same bits but for their times.
+func (l *Layout) SameValues(a, b []uint64) bool {
+	return (a[0]^b[0])&^l.TimeMask == 0 && slices.Equal(a[1:l.Words], b[1:l.Words])
+}
+
 // Encoded returns what Parse takes.
 func (l *Layout) Encoded() string { return l.encoded }
 
