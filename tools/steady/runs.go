@@ -61,7 +61,11 @@ var hoursAsMinutes = []plant.Edit{
 // sample has two of them and one merge of segments. It runs at the fleet's usual rate, since the later stages may put a heatwave off.
 func (s *setup) lifeRun() plan {
 	const interval = 255 * time.Millisecond
-	p := s.planFor("life", 195*time.Second, 240*time.Second,
+	warmup, sample := 195*time.Second, 240*time.Second
+	if s.brief {
+		warmup, sample = 30*time.Second, 60*time.Second
+	}
+	p := s.planFor("life", warmup, sample,
 		"--partitions=200", "--late-window=15s", "--hot-retention=75s", "--cold-bucket=5s", "--cold-retention=1h")
 	speed := float64(s.fleet.Interval) / float64(interval)
 	f := &p.config.Fleet
@@ -151,6 +155,7 @@ func (s *setup) drive(ctx context.Context, p plan, bed *testbed.Testbed) (*resul
 		return nil, err
 	}
 	report.Print(os.Stderr)
+	report.PrintVerdict(os.Stderr)
 	points := report.Rate * p.sample.Seconds()
 	r := &result{Report: report, name: p.name, costs: map[string]float64{}, rate: report.Rate, written: used.written / points, read: used.read / points}
 	for stage, nanoseconds := range used.byStage(max(1, p.config.Speed)) {
