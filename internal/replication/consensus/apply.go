@@ -114,12 +114,16 @@ func (a *applier) applyUntilTrouble() error {
 				replay.set(false)
 			}
 			replay.job.Yield()
+			// A batch of entries can take hundreds of megabytes in the machine.
+			if crowded = r.machine.Crowded(); crowded {
+				break
+			}
 		}
 		clear(batch)
 		if len(batch) == 0 {
 			r.checkpointer.beginIfDue()
 		}
-		if len(batch) < applyBatch {
+		if len(batch) == 0 || len(batch) < applyBatch && !crowded {
 			replay.job.Aside(func() { r.wake.Wait(sched.Forever) })
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	// The points that wait for a flush get what the meters leave of windowShare. Those of resting replicas count a third here, since
 	// a flush makes room while they wake.
 	windowShare = 0.84
+	// The records of gaps that an outage leaves may fill the meters' share up to gapsFill, so they keep no new meter out.
+	gapsFill = 0.9
 	// Real new meters must not have to wait until a sender of invented ids stops. So new meters still trickle in, up to movedShare, at a pace
 	// that would take trickleShare in two late windows. The allowance of trickleBurst may be used at once.
 	trickleShare, trickleBurst = 0.05, 30 * time.Second
@@ -57,14 +59,18 @@ func (s *Store) metersExceed(share float64) bool { return s.metersFill(share) >=
 
 // metersFill returns how much of a share of the memory the meters take, or 0 while the memory is not known.
 func (s *Store) metersFill(share float64) float64 {
-	memory := s.budget.memory.Load()
-	if memory <= 0 {
+	if s.budget.memory.Load() <= 0 {
 		return 0
 	}
+	return float64(max(s.shared.MeterBytes(), s.budget.awake.Load())) / s.meterRoom(share)
+}
+
+// meterRoom returns the bytes of a share of the memory, for the meters of all replicas.
+func (s *Store) meterRoom(share float64) float64 {
 	if s.agent.View().Settings.Replicas >= restingFrom {
 		share += restingShare
 	}
-	return float64(max(s.shared.MeterBytes(), s.budget.awake.Load())) / (share * float64(memory))
+	return share * float64(s.budget.memory.Load())
 }
 
 // A store is crowded once its meters pass meterShare, and overcrowded once they pass movedShare. It is full once they pass that and
@@ -104,6 +110,9 @@ func (s *Store) describeBudget(report *cluster.Report) {
 	forWindows := min(left, int64(windowShare*float64(s.budget.memory.Load())))
 	s.shared.LimitMemory(max(forWindows-dormant/3, forWindows/2))
 	s.shared.LimitMeterBytes(int64(peakShare * float64(s.budget.memory.Load())))
+	if memory > 0 {
+		s.shared.LimitGaps(max(int64(gapsFill*s.meterRoom(meterShare))-dormant, 1))
+	}
 	report.Usage.Meters = s.metersFill(meterShare)
 	if s.metersExceed(meterShare) {
 		report.Problems = append(report.Problems, cluster.Problemf("too_many_meters",

@@ -20,6 +20,8 @@ const (
 	reserveEvery = time.Second
 	// reserveWithin puts the reserve behind all other upkeep.
 	reserveWithin = 24 * time.Hour
+	// The hot tier keeps no chunks in reserve beyond reserveCeiling of the process's memory.
+	reserveCeiling = 0.7
 	// The heap's limit is counted in steps, of which the process's memory has heapSteps. It leaves
 	// spareSteps unused, and is at least leastSteps.
 	heapSteps, spareSteps, leastSteps = 32, 6, 6
@@ -70,8 +72,9 @@ func fitHeap() {
 }
 
 func fillReserve(bytes int64, job *admit.Job) (err error) {
+	ceiling := int64(reserveCeiling * float64(memoryLimit()))
 	for lacked := true; lacked && err == nil; job.Yield() {
-		lacked, err = region.Reserve(bytes)
+		lacked, err = region.Reserve(bytes, ceiling)
 	}
 	return err
 }

@@ -63,6 +63,9 @@ func (s *Shared) WindowBytes() int64 { return s.windows.Tables() + s.windows.Unf
 // LimitMeterBytes sets the most memory that those tables may take together, which they approach only while an engine rebuilds its table.
 func (s *Shared) LimitMeterBytes(bytes int64) { s.windows.LimitTables(bytes) }
 
+// LimitGaps sets the size of those tables from which on they record the gaps of only a few meters.
+func (s *Shared) LimitGaps(bytes int64) { s.windows.LimitGaps(bytes) }
+
 // LimitMemory sets the most memory that those tables and the points that wait for a flush may take together.
 func (s *Shared) LimitMemory(bytes int64) { s.windows.LimitMemory(bytes) }
 

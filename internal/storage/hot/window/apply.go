@@ -83,6 +83,7 @@ func (w *Window) Apply(pts *sheet.Points, outcomes []point.Outcome) (added int64
 	a.version, a.pts, a.outcomes = w.acquire(), pts, outcomes
 	defer a.version.Release()
 	w.followCut(a.version.live())
+	a.version.live().table.SaveMemory(w.cfg.Shared.scant(0))
 	a.added, a.novel, a.sought = 0, a.novel[:0], a.sought[:0]
 	clear(outcomes[:pts.Len()]) // to Stored
 	for i := 0; i < len(pts.Sheets) && err == nil; i++ {

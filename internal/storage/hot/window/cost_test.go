@@ -96,6 +96,56 @@ func TestAPunctualSenderDoesNotMakeOvertakenPointsDear(t *testing.T) {
 	}
 }
 
+// withOutage stores reports of 2,000 meters for longer than the late window, and returns the one that all of them leave out.
+func (r *rig) withOutage() (missing []reading) {
+	for interval := range 70 {
+		if rows := reports(interval, 0, 2000); interval == 66 {
+			missing = rows
+		} else {
+			r.require(point.Stored, rows)
+		}
+	}
+	r.state = flushAlone(r.window)
+	return missing
+}
+
+func TestAnOutageTakesNoMemoryThatTheStoreLacks(t *testing.T) {
+	calm, short := newRig(t, 15*time.Minute), newRig(t, 15*time.Minute)
+	calm.require(point.Stored, reports(0, 0, 2000))
+	flushAlone(calm.window)
+	calm.apply(nil)
+	short.cfg.Shared.LimitGaps(1)
+	missing := short.withOutage()
+	if short.apply(nil); short.window.TableBytes() > calm.window.TableBytes()*21/20 {
+		t.Errorf("the table takes %d bytes, and %d without an outage", short.window.TableBytes(), calm.window.TableBytes())
+	}
+	short.require(point.Stored, missing)
+	short.require(point.Repeat, missing)
+}
+
+func TestGapsAreForgottenOnceTheyAreFilled(t *testing.T) {
+	r := newRig(t, 15*time.Minute)
+	missing := r.withOutage()
+	historyBytes := func(interval int) int64 {
+		r.window.RaiseFloor(testStart + int64(interval-60)*15e9)
+		r.maintain()
+		r.require(point.Stored, reports(interval, 0, 2000))
+		r.state = flushAlone(r.window)
+		return r.window.current.saved.files[len(r.state.Cohorts)].Size
+	}
+	open := historyBytes(70)
+	if reads := r.require(point.Stored, missing); reads > 0 {
+		t.Errorf("the missing points took %d reads", reads)
+	}
+	for interval := 71; interval < 90; interval++ {
+		r.require(point.Stored, reports(interval, 0, 2000))
+	}
+	if filled := historyBytes(90); filled > open/4 {
+		t.Errorf("the history takes %d bytes, and took %d while the gaps were open", filled, open)
+	}
+	r.require(point.Repeat, missing)
+}
+
 func TestLatePointsReadNoFileAfterHalfTheMetersHaveLeft(t *testing.T) {
 	r := newRig(t, 15*time.Minute)
 	r.require(point.Stored, reports(-10, 2000, 4000))

@@ -6,6 +6,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 )
 
+// usualMeterBytes is what a meter takes in a table, with a short id and its gaps.
+const usualMeterBytes = 100
+
 // load fills the table of meters from the saved one. The first Apply calls it, so a replica that only copies
 // checkpoints never pays for it.
 //
@@ -20,6 +23,7 @@ func (w *Window) load() {
 		return
 	}
 	loader := &meters.Loader{Table: meters.New(w.cfg.LateWindow)}
+	loader.SaveMemory(w.cfg.Shared.scant(int64(v.saved.meters()) * usualMeterBytes))
 	if err := v.saved.read(loader); err != nil {
 		loader.Free()
 		return
@@ -33,9 +37,12 @@ func (w *Window) load() {
 	})
 }
 
+// meters returns about how many meters the saved table has, and no more than that.
+func (s savedTable) meters() int { return (s.files[len(s.Cohorts)].Len() - 1) * meters.PageMeters }
+
 func (s savedTable) read(loader *meters.Loader) error {
 	history := s.files[len(s.Cohorts)]
-	if err := loader.Expect((history.Len() - 1) * meters.PageMeters); err != nil {
+	if err := loader.Expect(s.meters()); err != nil {
 		return err
 	}
 	for _, f := range s.files {

@@ -49,7 +49,6 @@ type memtable struct {
 
 func newMemtable(cfg *Config, t *table) *memtable {
 	m := &memtable{cfg: cfg, table: t, plain: map[point.FieldSet]int{}, busy: map[uint32]*series{}}
-	m.words.Pool = &cfg.Shared.chunks
 	m.oldest.Store(math.MaxInt64)
 	m.last.Store(-1)
 	t.Retain()

@@ -19,7 +19,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
@@ -28,10 +27,10 @@ type Shared struct {
 	// Caches grants the memory for recalled pages of runs. Without it none are recalled.
 	Caches *admit.Budget
 
-	chunks    region.Pool  // for memtables
 	tables    atomic.Int64 // bytes in live tables
 	peak      atomic.Int64 // see LimitTables
 	memory    atomic.Int64 // see LimitMemory
+	lavish    atomic.Int64 // see LimitGaps
 	unflushed atomic.Int64 // bytes in memtables
 	thinning  atomic.Bool  // a window holds two tables; only one may at a time
 }
@@ -60,6 +59,15 @@ func (s *Shared) LimitTables(bytes int64) { s.peak.Store(bytes) }
 
 // LimitMemory sets how much the tables and the memtables may take together. With 0 there is no limit.
 func (s *Shared) LimitMemory(bytes int64) { s.memory.Store(bytes) }
+
+// LimitGaps sets the size of the tables from which on they record the gaps of only a few meters. With 0 there is no limit.
+func (s *Shared) LimitGaps(bytes int64) { s.lavish.Store(bytes) }
+
+// scant reports whether the tables would be beyond that with so many more bytes.
+func (s *Shared) scant(more int64) bool {
+	limit := s.lavish.Load()
+	return limit > 0 && s.tables.Load()+more > limit
+}
 
 // memtableRoom returns what the tables leave of that limit, and an eighth of it at least.
 func (s *Shared) memtableRoom() (bytes int64, limited bool) {
@@ -179,7 +187,7 @@ func Open(cfg Config, state State, sealed int64) (*Window, error) {
 	}
 	w.owned.Add(state.Files()...)
 	w.applier.Window = w
-	w.applier.searcher.recall = run.Recall{Memory: caches{cfg.Shared.Caches}, Pool: &cfg.Shared.chunks}
+	w.applier.searcher.recall = run.Recall{Memory: caches{cfg.Shared.Caches}}
 	return w, nil
 }
 

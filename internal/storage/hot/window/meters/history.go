@@ -22,6 +22,9 @@ const (
 	maxSpan = 1<<10 - 1
 	maxGaps = 1<<(32-stepBits) - 1 - maxSpan
 
+	// A table that is short of memory gives gaps to one meter in scantShare.
+	scantShare = 32
+
 	// Era is the grain of time that Marks.Novel goes by.
 	Era = 1 << 40
 )
@@ -79,14 +82,32 @@ func (g *gaps) advance(anchor int64) {
 	g.empty, g.anchor = [gapWords]uint64{low << by, middle<<by | low>>(64-by), high<<by | middle>>(64-by)}, anchor
 }
 
+// hasHole reports whether more than so many slots in a row are empty, from one on.
+func (g *gaps) hasHole(from, slots int64) bool {
+	recent := gaps{anchor: g.anchor}
+	recent.open(from, g.anchor+1)
+	for word := range recent.empty {
+		recent.empty[word] &= g.empty[word]
+	}
+	for e := &recent.empty; slots > 0; slots-- {
+		*e = [gapWords]uint64{e[0] & (e[0]>>1 | e[1]<<63), e[1] & (e[1]>>1 | e[2]<<63), e[2] & (e[2] >> 1)}
+	}
+	return recent.empty != [gapWords]uint64{}
+}
+
 // history holds the states of a table's meters.
 type history struct {
 	scale    uint64
 	states   region.Array[state] // by number
 	gaps     region.Array[gaps]
 	freeGaps []uint32
+	scant    bool // see SaveMemory
 	filed    []filedPage
 }
+
+// SaveMemory sets whether the table is short of memory. After an outage every meter has a gap, and their records would take nearly as
+// much as the meters do. The late points of a meter that gets no record are looked up.
+func (t *Table) SaveMemory(scant bool) { t.scant = scant }
 
 // tickScale returns the factor that turns a time into its tick, as the high half of their product.
 func tickScale(lateWindow int64) uint64 {
@@ -156,6 +177,9 @@ func (s *state) leavesGap(ticks int64) bool {
 	step := s.pace & maxStep
 	return ticks > int64(max(step+step/2, ticksPerSlot+1))
 }
+
+// usualSilence returns how many empty slots in a row the meter's step leaves.
+func (s *state) usualSilence() int64 { return int64(s.pace&maxStep) / ticksPerSlot }
 
 // advance takes a meter's newest time, which comes so many ticks after the one before.
 func (s *state) advance(time, ticks int64) {
@@ -237,7 +261,8 @@ func (h *history) gapsOf(number uint32) *gaps {
 func (h *history) newGaps(number uint32) *gaps {
 	s := h.states.At(number)
 	s.setPast(maxSpan)
-	if len(h.freeGaps) == 0 && h.gaps.Len() < maxGaps {
+	affordable := !h.scant || h.gaps.Len() <= h.states.Len()/scantShare
+	if len(h.freeGaps) == 0 && h.gaps.Len() < maxGaps && affordable {
 		if place, err := h.gaps.Take(1); err == nil {
 			h.freeGaps = append(h.freeGaps, place)
 		}
@@ -254,11 +279,11 @@ func (h *history) newGaps(number uint32) *gaps {
 }
 
 // CloseGaps looks at up to count records of gaps, starting at the index from, and frees those in which no point above
-// the floor can fall. It returns the index at which to continue, or 0 after the last.
+// the floor is missing. It returns the index at which to continue, or 0 after the last.
 func (t *Table) CloseGaps(from, count int, floor int64) (next int) {
 	end, closed := min(from+count, t.gaps.Len()), t.tick(floor)/ticksPerSlot
 	for place := uint32(from); int(place) < end; place++ {
-		if g := t.gaps.At(place); g.owner != None && (g.anchor < closed || g.empty == [gapWords]uint64{}) {
+		if g := t.gaps.At(place); g.owner != None && !g.hasHole(closed, t.states.At(g.owner).usualSilence()) {
 			t.states.At(g.owner).setPast(maxSpan)
 			g.owner, t.freeGaps = None, append(t.freeGaps, place)
 		}

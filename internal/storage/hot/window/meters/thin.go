@@ -68,6 +68,7 @@ func (t *Thinning) Take() error {
 // Finish returns the successor, which knows all that the table knows of the times from the floor on. It takes a few
 // nanoseconds for each meter, and more for those that have come or returned since they were due to be visited.
 func (t *Thinning) Finish(floor int64) (*Table, error) {
+	t.next.scant = t.old.scant
 	kept := uint32(0)
 	for number := range uint32(t.old.Len()) {
 		renumbered := kept

@@ -9,9 +9,8 @@ const (
 
 // Arena hands out words that never move. Its first few slabs come from the heap, so that a small one costs no mapping.
 type Arena struct {
-	Pool   *Pool
 	slabs  [][]uint64
-	chunks [][]byte // the slabs that are the Pool's
+	chunks [][]byte // the slabs that are not on the heap
 	used   int      // of the last slab
 	words  int
 }
@@ -37,7 +36,7 @@ func (a *Arena) grow(n int) error {
 		a.slabs, a.used = append(a.slabs, make([]uint64, size)), 0
 		return nil
 	}
-	chunk, err := a.Pool.get()
+	chunk, err := takeChunk(false)
 	if err == nil {
 		a.chunks = append(a.chunks, chunk)
 		a.slabs, a.used = append(a.slabs, unsafe.Slice((*uint64)(unsafe.Pointer(&chunk[0])), chunkWords)), 0
@@ -55,6 +54,6 @@ func (a *Arena) Bytes() int { return 8 * a.words }
 
 // Free gives the memory back.
 func (a *Arena) Free() {
-	a.Pool.put(a.chunks)
+	giveBack(a.chunks)
 	*a = Arena{}
 }

@@ -64,7 +64,7 @@ func (a *Array[T]) grow(items int) error {
 	if onHeap {
 		chunk = make([]T, min(2*items, per/(ChunkBytes/heapBytes)))
 	} else {
-		bytes, err := mapChunk()
+		bytes, err := takeChunk(true)
 		if err != nil {
 			return err
 		}
@@ -93,6 +93,6 @@ func (a *Array[T]) Free() {
 	for i := 0; a.mapped && i < len(a.chunks); i++ {
 		chunks = append(chunks, unsafe.Slice((*byte)(unsafe.Pointer(&a.chunks[i][0])), ChunkBytes))
 	}
-	unmap(chunks)
+	giveBack(chunks)
 	*a = Array[T]{}
 }

@@ -25,14 +25,13 @@ func TestAnArrayKeepsItsItemsAsItGrowsAndSoDoesACopy(t *testing.T) {
 }
 
 func TestAnArenaGivesZerosThatStayInPlace(t *testing.T) {
-	var pool Pool
-	keeper := Arena{Pool: &pool} // or the pool would free its chunks
+	var keeper Arena // or the reserve would free its chunks
 	defer keeper.Free()
 	for keeper.Bytes() < ChunkBytes {
 		_, _, _ = keeper.Take(1000)
 	}
 	for range 2 { // the second round gets chunks that have been used
-		a, taken := Arena{Pool: &pool}, map[uint32]*uint64{}
+		a, taken := Arena{}, map[uint32]*uint64{}
 		for a.Bytes() < 3*ChunkBytes {
 			words, address, err := a.Take(77)
 			if err != nil || words[0] != 0 || words[76] != 0 || address == 0 {

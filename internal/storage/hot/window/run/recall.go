@@ -34,7 +34,6 @@ type Memory interface {
 type Recall struct {
 	RankCache
 	Memory Memory
-	Pool   *region.Pool
 
 	runs     []*recalledRun
 	probings int
@@ -81,7 +80,7 @@ func (c *Recall) noteLookUp(held *cursor) {
 	}
 	own := c.of(held.run)
 	if own == nil {
-		own = &recalledRun{Run: held.run, pages: make([]recalledPage, held.run.pages()), words: region.Arena{Pool: c.Pool}, asked: c.probings, used: true}
+		own = &recalledRun{Run: held.run, pages: make([]recalledPage, held.run.pages()), asked: c.probings, used: true}
 		c.runs = append(c.runs, own)
 	}
 	if p := &own.pages[held.index]; p.address == 0 {
