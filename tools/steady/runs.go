@@ -52,7 +52,9 @@ var hoursAsMinutes = []plant.Edit{
 	{File: "storage/summary/format.go", Old: "slabBuckets = 96", New: "slabBuckets = 24"},
 	{File: "storage/summary/format.go", Old: "w.To-w.From <= 2*w.slab()", New: "w.To-w.From < 2*w.slab()"},
 	// A follower's copies are too small to leave the page cache as they are written.
-	{File: "seam/disk/sealed.go", Old: "name = sealedName(w.stem,", New: "if w.sink.uncached {\nuncache(w.sink.file)\n}\nname = sealedName(w.stem,"},
+	{File: "seam/disk/sealed.go", Old: "name = sealedName(w.stem,", New: "if w.sink.uncached {\nUncache(w.sink.file)\n}\nname = sealedName(w.stem,"},
+	// The page cache is as scarce as at full size, though the stores cannot tell.
+	{File: "role/store/budget.go", Old: "ExpectPageCache(memory - report.Usage.MemoryBytes)", New: "ExpectPageCache(0)"},
 	{File: "storage/hot/sealed/limits.go", Old: "\treturn l\n", New: "\tl.Spans = []int64{l.Spans[0], int64(time.Minute), int64(2 * time.Minute)}\n\treturn l\n"},
 	{File: "storage/cold/ages.go", Old: "\treturn a\n", New: "\ta.widths, a.scrub = []int64{int64(2 * time.Minute), int64(4 * time.Minute)}, month\n\treturn a\n"},
 }

@@ -111,6 +111,7 @@ func (s *Store) describeBudget(report *cluster.Report) {
 	s.shared.LimitMemory(max(forWindows-dormant/3, forWindows/2))
 	s.shared.LimitMeterBytes(int64(peakShare * float64(s.budget.memory.Load())))
 	if memory > 0 {
+		s.shared.ExpectPageCache(memory - report.Usage.MemoryBytes)
 		s.shared.LimitGaps(max(int64(gapsFill*s.meterRoom(meterShare))-dormant, 1))
 	}
 	report.Usage.Meters = s.metersFill(meterShare)

@@ -49,8 +49,8 @@ func AlignedBuffer(n int) []byte {
 	return b[skip : skip+n : skip+n]
 }
 
-// uncache gives back the memory that the synced bytes of a real file take in the page cache.
-func uncache(file File) {
+// Uncache gives back the memory that the synced bytes of a real file take in the page cache.
+func Uncache(file File) {
 	if f, ok := realFile(file); ok {
 		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 	}

@@ -65,7 +65,7 @@ func (s *hashingSink) syncIfDue() error {
 	s.synced = s.size
 	err := s.file.Sync()
 	if s.uncached {
-		uncache(s.file)
+		Uncache(s.file)
 	}
 	return err
 }

@@ -104,6 +104,9 @@ func (c *Checkpoint) Commit() {
 	}
 	defer e.leave()
 	c.flush.Commit()
+	if e.cfg.Shared.scarce.Load() {
+		e.shelf.Uncache()
+	}
 	e.shelf.Sweep(c.figures.sealedState)
 	c.annexes.Commit()
 }

@@ -41,6 +41,7 @@ var ErrClosed = errors.New("the hot tier of this replica is closed")
 type Shared struct {
 	cache   *block.Cache
 	windows window.Shared
+	scarce  atomic.Bool // see ExpectPageCache
 }
 
 // NewShared returns the Shared for one process.
@@ -65,6 +66,13 @@ func (s *Shared) LimitMeterBytes(bytes int64) { s.windows.LimitTables(bytes) }
 
 // LimitGaps sets the size of those tables from which on they record the gaps of only a few meters.
 func (s *Shared) LimitGaps(bytes int64) { s.windows.LimitGaps(bytes) }
+
+// cachedTables is how many times the memory of the tables of meters the page cache needs for the leaders' runs and their recent blocks.
+const cachedTables = 4
+
+// ExpectPageCache tells the engines how much memory is left for the page cache. A small query reads a page of every file of its time, and
+// a run covers a seventh of the time that a block of as many points does. So if the cache is scarce, they keep it for their runs.
+func (s *Shared) ExpectPageCache(bytes int64) { s.scarce.Store(bytes < cachedTables*s.MeterBytes()) }
 
 // LimitMemory sets the most memory that those tables and the points that wait for a flush may take together.
 func (s *Shared) LimitMemory(bytes int64) { s.windows.LimitMemory(bytes) }

@@ -274,6 +274,18 @@ func (s *Shelf) Changed() bool {
 	return s.changed
 }
 
+// Uncache takes the blocks of the last checkpoint out of the page cache. The followers have had the time to copy them.
+func (s *Shelf) Uncache() {
+	var durable []string
+	v := s.Hold(func() { durable = s.durable })
+	defer v.Release()
+	for _, b := range v.Blocks {
+		if slices.Contains(durable, b.Name) {
+			disk.Uncache(b.Source)
+		}
+	}
+}
+
 // Sweep removes the files that neither the last durable State nor the Shelf needs. One that cannot be removed is
 // tried again the next time.
 func (s *Shelf) Sweep(durable State) {
