@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -63,7 +64,9 @@ func check(err error) {
 }
 
 func testConfig(rt sched.Runtime, fsys disk.FS, dir string, lateWindow, hotRetention time.Duration) Config {
-	return Config{Runtime: rt, FS: fsys, Dir: dir, Fields: testFields, LateWindow: lateWindow, HotRetention: hotRetention, Shared: NewShared()}
+	shared := NewShared()
+	shared.CacheIn(admit.NewBudget(rt, "caches", 1<<20))
+	return Config{Runtime: rt, FS: fsys, Dir: dir, Fields: testFields, LateWindow: lateWindow, HotRetention: hotRetention, Shared: shared}
 }
 
 // upkeep does one piece of the engine's background work, of whichever kind is the most urgent.

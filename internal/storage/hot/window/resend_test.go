@@ -2,6 +2,7 @@ package window
 
 import (
 	"fmt"
+	"io"
 	"runtime"
 	"strconv"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
 func TestAResendSearchesTheRosterOnceForEachMeterWhileItLasts(t *testing.T) {
@@ -130,4 +133,48 @@ func BenchmarkSuspects(b *testing.B) {
 			b.ReportMetric(send(*benchMeters/share, 8, reportsAgain, step/2), "between-ns/point")
 		})
 	}
+}
+
+// sealEarly moves the points below a time from the runs to an early block.
+func (r *rig) sealEarly(below int64) {
+	r.window.Cut(below)
+	flushAlone(r.window)
+	points, _ := r.window.OnTime(0, below)
+	defer points.Release()
+	out, err := disk.CreateSealed(r.fs, ".", "block")
+	check(err)
+	w := block.NewWriter[point.Series](out, testFields)
+	check(w.AddAll(points.Scan(point.Selector{To: below})))
+	_, err = w.Close()
+	check(err)
+	name, err := out.Seal()
+	check(err)
+	files := held.Opener{FS: r.fs, Dir: "."}
+	defer files.Release()
+	file, reader, err := held.Open(&files, name, func(source io.ReaderAt, size int64, where string) (*block.Reader[point.Series], error) {
+		return block.Open[point.Series](source, size, where, block.NewCache(1<<20))
+	})
+	check(err)
+	r.window.Shed(0, below, []*Block{{file, reader}})
+}
+
+func TestAResendReadsEachMeterOnceFromAnEarlyBlock(t *testing.T) {
+	r := newRig(t, 15*time.Minute)
+	r.cacheUpTo(1 << 20)
+	r.reopen()
+	r.fillWithGaps()
+	r.sealEarly(testStart + 20*15e9)
+	if reads := r.require(point.Repeat, reports(0, 1000, 2000)); reads == 0 {
+		t.Fatal("the block was not read")
+	}
+	changed := reports(19, 1000, 2000)
+	for i := range changed {
+		changed[i].values[2] = point.Zero
+	}
+	reads := r.require(point.Repeat, reports(7, 1000, 2000)) + r.require(point.Conflict, changed)
+	if reads += r.require(point.Stored, between(reports(4, 1000, 2000))); reads > 0 {
+		t.Errorf("3,000 later points took %d reads", reads)
+	}
+	flushAlone(r.window)
+	r.require(point.Repeat, between(reports(4, 1000, 2000)))
 }

@@ -18,6 +18,8 @@ type searcher struct {
 	identity uint64
 	rows     word.Batch
 	blocks   []blockSearch
+	chunks   []*recalledChunks // by the same numbers
+	packer   word.Packer
 }
 
 // blockSearch is one pass over the meters that are wanted of an early block.
@@ -35,16 +37,25 @@ func (s *searcher) follow(c *contents) {
 	}
 	if t := c.live().table; t.identity != s.identity {
 		s.recall.RankCache, s.identity = run.RankCache{Number: t.Number}, t.identity
+		s.dropChunks(func(*recalledChunks) bool { return true })
 	}
 	s.early, s.finder.Recall = c.early, &s.recall
 }
 
 // probe looks for at most run.MaxProbes points in what has been recalled of the files. The latest run that has a point has all of it.
-func (s *searcher) probe(c *contents, probes []*run.Probe) {
+func (s *searcher) probe(c *contents, probes []*run.Probe, overlapBelow int64) {
 	oldest, newest := int64(math.MaxInt64), int64(0)
 	for _, p := range probes {
 		oldest, newest = min(oldest, p.From), max(newest, p.From)
-		p.Unknown = slices.ContainsFunc(c.blocks, func(b *Block) bool { return b.overlaps(p.From, p.To) })
+	}
+	for _, b := range c.blocks {
+		chunks := s.chunksOf(b)
+		for _, p := range probes {
+			if p.IsOpen() && b.overlaps(p.From, p.To) {
+				chunks.look(p)
+				p.Unknown = p.Unknown || p.From < overlapBelow // A run may then have a later row.
+			}
+		}
 	}
 	var buffer [run.MaxProbes]*run.Probe
 	for _, r := range slices.Backward(s.runs) {
@@ -104,12 +115,16 @@ func (s *searcher) end() {
 }
 
 // find sets stored, which must be empty, to what the files have of a point. A run can have a later row than a block only
-// below overlapBelow.
-func (s *searcher) find(stored *row, w *run.Want, overlapBelow int64) error {
+// below overlapBelow. The layout is one that suits such points.
+func (s *searcher) find(stored *row, w *run.Want, overlapBelow int64, layout *word.Layout) error {
 	id, time := w.ID, w.From
 	for i := range s.blocks {
-		if err := s.blocks[i].find(stored, id, time); err != nil {
+		b := &s.blocks[i]
+		if err := b.find(stored, id, time); err != nil {
 			return err
+		}
+		if b.overlaps(time, time+1) && b.piece != nil && string(b.piece.Meter) == string(id) {
+			s.recallChunk(b, w.Number, layout)
 		}
 	}
 	if stored.found && time >= overlapBelow {

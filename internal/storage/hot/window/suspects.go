@@ -65,7 +65,7 @@ func (a *applier) probeSuspects() []run.Probe {
 	}
 	if len(filed) > 0 {
 		a.searcher.follow(&a.version.contents)
-		a.searcher.probe(&a.version.contents, filed)
+		a.searcher.probe(&a.version.contents, filed, a.overlapBelow.Load())
 	}
 	return probes
 }
@@ -141,7 +141,7 @@ func (a *applier) applySought() (unread error) {
 		}
 		holder := a.findInMemory(s.placed)
 		if holder == nil {
-			if err := a.searcher.find(&a.stored, &a.wanted[i], a.overlapBelow.Load()); err != nil {
+			if err := a.searcher.find(&a.stored, &a.wanted[i], a.overlapBelow.Load(), a.packed.Layout); err != nil {
 				a.outcomes[s.at], unread = point.Unavailable, fmt.Errorf("%w: %w", ErrUnread, err)
 				continue
 			}

@@ -265,7 +265,7 @@ func (w *Window) Close() {
 	if w.pending != nil {
 		w.pending.frozen.Release()
 	}
-	w.applier.searcher.recall.DropPages()
+	w.applier.searcher.dropAll()
 	w.current.live().table.count(w.cfg.Shared, 0)
 	w.current.Release()
 }

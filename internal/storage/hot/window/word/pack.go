@@ -3,6 +3,7 @@ package word
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -139,6 +140,20 @@ func (p *Packer) lack(bitField *BitField) {
 	for at := int(bitField.Word); bitField.Scale == Whole && at < len(p.Rows); at += p.Words {
 		p.Rows[at] = uint64(point.Missing)
 	}
+}
+
+// Series packs the rows of a series, and reports whether the frame can hold them all.
+func (p *Packer) Series(f Frame, s *point.Series) bool {
+	p.begin(f, s.Times)
+	present := func(v point.Value) bool { return v != point.Missing }
+	for field, values := range s.Values {
+		if bitField := f.bitField(field); bitField != nil {
+			p.set(bitField, values)
+		} else if slices.ContainsFunc(values, present) {
+			return false
+		}
+	}
+	return f.Fields&^point.FirstFields(len(s.Values)) == 0 && !slices.Contains(p.Misfit, true)
 }
 
 // One packs a single point, and reports whether the frame can hold it.
