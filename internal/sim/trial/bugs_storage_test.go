@@ -102,6 +102,9 @@ var storageBugs = []bug{
 	{"a late point is not compared with the leader's own postings", directed("storage/hot", "TestBacklogsThatAreSentAgainAgreeWithAPlainMap"), []edit{
 		{"storage/hot/annex/lookup.go", "return from < c.seenBelow[m]", "return from < 0"},
 	}},
+	{"a late point leaves its panel's slot empty", directed("storage/hot/window", "TestAnOutageTakesLittleMemoryAndItsBacklogReadsNoFile"), []edit{
+		{"storage/hot/window/meters/panels.go", "\t*word &^= bit\n", ""},
+	}},
 	{"a flush leaves the bounds of filed times as they were", ordinary, []edit{
 		{"storage/hot/window/checkpoint.go", "\t\tw.markFiled()\n", ""},
 	}},

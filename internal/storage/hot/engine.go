@@ -52,7 +52,7 @@ func NewShared() *Shared { return &Shared{cache: block.NewCache(blockCacheBytes)
 func (s *Shared) CacheIn(memory *admit.Budget) {
 	const indexShare = 0.125
 	s.cache.Within(memory, "hot_indexes", indexShare)
-	s.windows.Caches = memory
+	s.windows.RecallIn(memory.Part("recalled", 0, 1))
 }
 
 // MeterBytes returns the memory that the engines' tables of meters take.

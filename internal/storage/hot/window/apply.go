@@ -29,6 +29,7 @@ type applier struct {
 	outcomes []point.Outcome
 	added    int64 // the points that were not there before
 	learners learners
+	reclaims int64 // Shared.reclaims, when it last looked
 	refused  Closed
 	novel    []placed
 
@@ -82,6 +83,7 @@ func (w *Window) Apply(pts *sheet.Points, outcomes []point.Outcome) (added int64
 	a := &w.applier
 	a.version, a.pts, a.outcomes = w.acquire(), pts, outcomes
 	defer a.version.Release()
+	a.heedReclaims()
 	w.followCut(a.version.live())
 	a.version.live().table.SaveMemory(w.cfg.Shared.scant(0))
 	a.added, a.novel, a.sought = 0, a.novel[:0], a.sought[:0]
@@ -96,6 +98,14 @@ func (w *Window) Apply(pts *sheet.Points, outcomes []point.Outcome) (added int64
 	w.count(live.table)
 	w.noteFilled(live)
 	return a.added, err
+}
+
+// heedReclaims drops all that is recalled if something else has needed the memory since the last call.
+func (a *applier) heedReclaims() {
+	if reclaims := a.cfg.Shared.reclaims.Load(); reclaims != a.reclaims {
+		a.reclaims = reclaims
+		a.searcher.dropAll()
+	}
 }
 
 // Novel yields the index and meter of the novel points of the Apply that has just returned. Every other point that was

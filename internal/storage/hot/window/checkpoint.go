@@ -115,9 +115,8 @@ type Flush struct {
 func (w *Window) Freeze() *Flush {
 	c := &Flush{window: w, blindBelow: w.blindBelow, cutBelow: w.lateBelow, began: w.cfg.Runtime.Elapsed()}
 	w.applier.learners.endPeriod()
-	if w.applier.searcher.dropIdle(); w.cfg.Shared.short(nearlyFull) {
-		w.applier.searcher.dropAll()
-	}
+	w.applier.searcher.dropIdle()
+	w.applier.heedReclaims()
 	w.lock.Lock()
 	defer w.lock.Unlock()
 	w.update(func(next *contents) {

@@ -109,18 +109,26 @@ func (r *rig) withOutage() (missing []reading) {
 	return missing
 }
 
-func TestAnOutageTakesNoMemoryThatTheStoreLacks(t *testing.T) {
-	calm, short := newRig(t, 15*time.Minute), newRig(t, 15*time.Minute)
+func TestAnOutageTakesLittleMemoryAndItsBacklogReadsNoFile(t *testing.T) {
+	calm := newRig(t, 15*time.Minute)
 	calm.require(point.Stored, reports(0, 0, 2000))
 	flushAlone(calm.window)
 	calm.apply(nil)
-	short.cfg.Shared.LimitGaps(1)
-	missing := short.withOutage()
-	if short.apply(nil); short.window.TableBytes() > calm.window.TableBytes()*21/20 {
-		t.Errorf("the table takes %d bytes, and %d without an outage", short.window.TableBytes(), calm.window.TableBytes())
+	for _, restart := range []bool{false, true} {
+		r := newRig(t, 15*time.Minute)
+		r.cfg.Shared.LimitGaps(1)
+		missing := r.withOutage()
+		if restart {
+			r.reopen()
+		}
+		if r.apply(nil); r.window.TableBytes() > calm.window.TableBytes()+2000*11 {
+			t.Errorf("the table takes %d bytes, and %d without an outage", r.window.TableBytes(), calm.window.TableBytes())
+		}
+		if reads := r.require(point.Stored, missing); reads > 0 {
+			t.Errorf("the backlog took %d reads", reads)
+		}
+		r.require(point.Repeat, missing)
 	}
-	short.require(point.Stored, missing)
-	short.require(point.Repeat, missing)
 }
 
 func TestGapsAreForgottenOnceTheyAreFilled(t *testing.T) {

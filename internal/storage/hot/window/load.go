@@ -6,8 +6,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 )
 
-// usualMeterBytes is what a meter takes in a table, with a short id and its gaps.
-const usualMeterBytes = 100
+// usualMeterBytes is what a meter takes in a table, with a short id and the gaps of a long outage.
+const usualMeterBytes = 90
 
 // load fills the table of meters from the saved one. The first Apply calls it, so a replica that only copies
 // checkpoints never pays for it.

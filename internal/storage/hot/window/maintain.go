@@ -42,11 +42,13 @@ func (w *Window) Maintain() (worked bool, err error) {
 		return false, err
 	}
 	var left float64
-	for next, more := 0, true; more; more = next != 0 {
-		job.Yield()
-		w.lock.Lock()
-		next = t.CloseGaps(next, w.cfg.Limits.StepRows, floor)
-		w.lock.Unlock()
+	for _, closeSome := range []func(from, count int, floor int64) int{t.CloseGaps, t.ClosePanels} {
+		for next, more := 0, true; more; more = next != 0 {
+			job.Yield()
+			w.lock.Lock()
+			next = closeSome(next, w.cfg.Limits.StepRows, floor)
+			w.lock.Unlock()
+		}
 	}
 	w.readLocked(func() { left = t.LeftShare(floor) })
 	if left <= maxLeftShare || !w.cfg.Shared.fits(int64((1-left)*float64(w.TableBytes()))) {

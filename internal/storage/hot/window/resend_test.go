@@ -76,7 +76,7 @@ func TestPointsAmongFlushedOnesStopReadingFilesOnceTheyAreMany(t *testing.T) {
 	r.require(point.Repeat, between(reports(4, 1000, 2000)))
 	flushAlone(r.window)
 	flushAlone(r.window)
-	if used := r.cfg.Shared.Caches.Used(); used > 0 {
+	if used := r.cfg.Shared.recalled.Used(); used > 0 {
 		t.Errorf("%d bytes are still held after a period without look-ups", used)
 	}
 }
@@ -86,8 +86,8 @@ func TestALoneRepeatRecallsNothing(t *testing.T) {
 	r.cacheUpTo(1 << 20)
 	r.reopen()
 	r.fillWithGaps()
-	if r.require(point.Repeat, reports(4, 1000, 1001)); r.cfg.Shared.Caches.Used() > 0 {
-		t.Errorf("it takes %d bytes", r.cfg.Shared.Caches.Used())
+	if r.require(point.Repeat, reports(4, 1000, 1001)); r.cfg.Shared.recalled.Used() > 0 {
+		t.Errorf("it takes %d bytes", r.cfg.Shared.recalled.Used())
 	}
 }
 
@@ -99,7 +99,7 @@ func BenchmarkSuspects(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			cfg := testConfig(sched.Real{}, disk.OS(b.TempDir()), benchWindow)
-			cfg.Shared.Caches = admit.NewBudget(sched.Real{}, "caches", 1<<30)
+			cfg.Shared.RecallIn(admit.NewBudget(sched.Real{}, "caches", 1<<30))
 			w, err := Open(cfg, State{}, 0)
 			check(err)
 			defer w.Close()

@@ -100,7 +100,7 @@ func newRig(t *testing.T, lateWindow time.Duration) *rig {
 		if r.window.Close(); r.cfg.Shared.Unflushed() != 0 {
 			t.Errorf("a closed window holds %d bytes of memtables", r.cfg.Shared.Unflushed())
 		}
-		if used := r.cfg.Shared.Caches.Used(); used != 0 {
+		if used := r.cfg.Shared.recalled.Used(); used != 0 {
 			t.Errorf("a closed window holds %d bytes of caches", used)
 		}
 	})
@@ -109,7 +109,7 @@ func newRig(t *testing.T, lateWindow time.Duration) *rig {
 
 // cacheUpTo sets the memory for recalled pages, from the next reopen on.
 func (r *rig) cacheUpTo(bytes int64) {
-	r.cfg.Shared.Caches = admit.NewBudget(sched.Real{}, "caches", bytes)
+	r.cfg.Shared.RecallIn(admit.NewBudget(sched.Real{}, "caches", bytes))
 }
 
 func (r *rig) reopen() {

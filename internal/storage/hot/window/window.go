@@ -24,15 +24,20 @@ import (
 
 // Shared is what all the windows of a process share. The zero Shared is ready for use.
 type Shared struct {
-	// Caches grants the memory for recalled pages of runs. Without it none are recalled.
-	Caches *admit.Budget
+	recalled  *admit.Budget // see RecallIn
+	reclaims  atomic.Int64  // how often that has been asked to give its memory back
+	tables    atomic.Int64  // bytes in live tables
+	peak      atomic.Int64  // see LimitTables
+	memory    atomic.Int64  // see LimitMemory
+	lavish    atomic.Int64  // see LimitGaps
+	unflushed atomic.Int64  // bytes in memtables
+	thinning  atomic.Bool   // a window holds two tables; only one may at a time
+}
 
-	tables    atomic.Int64 // bytes in live tables
-	peak      atomic.Int64 // see LimitTables
-	memory    atomic.Int64 // see LimitMemory
-	lavish    atomic.Int64 // see LimitGaps
-	unflushed atomic.Int64 // bytes in memtables
-	thinning  atomic.Bool  // a window holds two tables; only one may at a time
+// RecallIn lets the windows keep parts of their files in a Budget while points are looked up there. It must come before any is opened.
+func (s *Shared) RecallIn(memory *admit.Budget) {
+	s.recalled = memory
+	memory.Reclaim(func(int64) { s.reclaims.Add(1) }) // Each window drops all of its own at its next Apply or Freeze.
 }
 
 // caches is a run.Memory that never waits.
@@ -187,7 +192,7 @@ func Open(cfg Config, state State, sealed int64) (*Window, error) {
 	}
 	w.owned.Add(state.Files()...)
 	w.applier.Window = w
-	w.applier.searcher.recall = run.Recall{Memory: caches{cfg.Shared.Caches}}
+	w.applier.searcher.recall = run.Recall{Memory: caches{cfg.Shared.recalled}}
 	return w, nil
 }
 

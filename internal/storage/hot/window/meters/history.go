@@ -22,8 +22,8 @@ const (
 	maxSpan = 1<<10 - 1
 	maxGaps = 1<<(32-stepBits) - 1 - maxSpan
 
-	// A table that is short of memory gives gaps to one meter in scantShare.
-	scantShare = 32
+	// One meter in recordShare may have a record of its gaps, and fewRecords more. Those of the others go into panels.
+	recordShare, fewRecords = 32, 16
 
 	// Era is the grain of time that Marks.Novel goes by.
 	Era = 1 << 40
@@ -101,12 +101,12 @@ type history struct {
 	states   region.Array[state] // by number
 	gaps     region.Array[gaps]
 	freeGaps []uint32
+	panels   panels
 	scant    bool // see SaveMemory
 	filed    []filedPage
 }
 
-// SaveMemory sets whether the table is short of memory. After an outage every meter has a gap, and their records would take nearly as
-// much as the meters do. The late points of a meter that gets no record are looked up.
+// SaveMemory sets whether the table is short of memory. It then forgets some gaps of a long outage, whose points are looked up.
 func (t *Table) SaveMemory(scant bool) { t.scant = scant }
 
 // tickScale returns the factor that turns a time into its tick, as the high half of their product.
@@ -178,8 +178,11 @@ func (s *state) leavesGap(ticks int64) bool {
 	return ticks > int64(max(step+step/2, ticksPerSlot+1))
 }
 
-// usualSilence returns how many empty slots in a row the meter's step leaves.
-func (s *state) usualSilence() int64 { return int64(s.pace&maxStep) / ticksPerSlot }
+// usualSilence returns a number of empty slots in a row that one missing point would exceed.
+func (s *state) usualSilence() int64 {
+	step := int64(s.pace & maxStep)
+	return max(min(step/ticksPerSlot, 2*(step-1)/ticksPerSlot-2), 0)
+}
 
 // advance takes a meter's newest time, which comes so many ticks after the one before.
 func (s *state) advance(time, ticks int64) {
@@ -218,51 +221,71 @@ func (h *history) noteOther(number uint32, time int64, partition uint32, place u
 // noteLate takes a time that is not after the meter's newest, and reports whether it is certainly new.
 func (h *history) noteLate(number uint32, time int64) bool {
 	s, tick := h.states.At(number), h.tick(time)
-	past := s.past()
-	if past > maxSpan {
-		return h.gaps.At(past - maxSpan - 1).fill(tick / ticksPerSlot)
+	oldest := h.tick(s.until-1) - int64(s.past())
+	beforeAll := s.past() < maxSpan && tick < oldest
+	if beforeAll && h.gapsOf(number) == nil {
+		s.setPast(maxSpan)
+		h.openInPanels(number, tick/ticksPerSlot, oldest/ticksPerSlot)
+		h.openInPanels(number, h.tick(s.until-1)/ticksPerSlot-gapSlots, tick/ticksPerSlot)
 	}
-	if past == maxSpan || tick >= h.tick(s.until-1)-int64(past) {
-		return false
-	}
-	if g := h.gapsOf(number); g != nil {
-		g.fill(tick / ticksPerSlot)
-	}
-	return true
+	// The slot may be marked in both places, and must be filled in each.
+	inPanel := h.panels.fill(number, tick/ticksPerSlot)
+	g := h.recordOf(s)
+	return g != nil && g.fill(tick/ticksPerSlot) || inPanel || beforeAll
 }
 
 // noteGap takes a time that is well after the meter's newest.
 func (h *history) noteGap(number uint32, time int64) {
+	from, to := h.tick(h.states.At(number).until-1)/ticksPerSlot+1, h.tick(time)/ticksPerSlot
 	if g := h.gapsOf(number); g != nil {
-		g.advance(h.tick(time) / ticksPerSlot)
-		g.open(h.tick(h.states.At(number).until-1)/ticksPerSlot+1, g.anchor)
+		g.advance(to)
+		g.open(from, to)
+	} else {
+		h.openInPanels(number, from, to)
 	}
 }
 
-// gapsOf returns a meter's gaps. If it had none, they begin with the time before its oldest point. Without memory for
-// them it returns nil, and all the meter's past is suspect.
+func (h *history) openInPanels(number uint32, from, to int64) {
+	most := panelRing
+	if h.scant {
+		most = scantPanels
+	}
+	h.panels.open(number, from, to, most)
+}
+
+// recordOf returns a meter's record of gaps, or nil.
+func (h *history) recordOf(s *state) *gaps {
+	if s.past() <= maxSpan {
+		return nil
+	}
+	return h.gaps.At(s.past() - maxSpan - 1)
+}
+
+// gapsOf returns a meter's record of gaps, and gives it one if it can. That begins with the time before its oldest point.
 func (h *history) gapsOf(number uint32) *gaps {
 	s := h.states.At(number)
-	past := s.past()
-	if past > maxSpan {
-		return h.gaps.At(past - maxSpan - 1)
+	if g := h.recordOf(s); g != nil {
+		return g
 	}
-	g, newest := h.newGaps(number), h.tick(s.until-1)
+	before := *s
+	g := h.newGaps(number)
 	if g != nil {
-		g.anchor = newest / ticksPerSlot
-		if past < maxSpan {
-			g.open(0, (newest-int64(past))/ticksPerSlot)
-		}
+		h.beginGaps(g, &before)
 	}
 	return g
 }
 
-// newGaps gives a meter gaps with no empty slot, or returns nil as gapsOf does.
+// beginGaps anchors an empty record at a meter's newest point, and marks the time before its oldest.
+func (h *history) beginGaps(g *gaps, s *state) {
+	newest := h.tick(s.until - 1)
+	if g.anchor = newest / ticksPerSlot; s.past() < maxSpan {
+		g.open(0, (newest-int64(s.past()))/ticksPerSlot)
+	}
+}
+
+// newGaps gives a meter a record with no empty slot, or returns nil if enough meters have one.
 func (h *history) newGaps(number uint32) *gaps {
-	s := h.states.At(number)
-	s.setPast(maxSpan)
-	affordable := !h.scant || h.gaps.Len() <= h.states.Len()/scantShare
-	if len(h.freeGaps) == 0 && h.gaps.Len() < maxGaps && affordable {
+	if len(h.freeGaps) == 0 && h.gaps.Len() < min(h.states.Len()/recordShare+fewRecords, maxGaps) {
 		if place, err := h.gaps.Take(1); err == nil {
 			h.freeGaps = append(h.freeGaps, place)
 		}
@@ -272,10 +295,42 @@ func (h *history) newGaps(number uint32) *gaps {
 	}
 	place := h.freeGaps[len(h.freeGaps)-1]
 	h.freeGaps = h.freeGaps[:len(h.freeGaps)-1]
-	s.setPast(maxSpan + 1 + place)
+	h.states.At(number).setPast(maxSpan + 1 + place)
 	g := h.gaps.At(place)
 	*g = gaps{owner: number}
 	return g
+}
+
+// hasGaps reports whether a meter has a record, or empty slots in a panel.
+func (h *history) hasGaps(number uint32) bool {
+	return h.states.At(number).past() > maxSpan || h.panels.has(number)
+}
+
+// allGaps returns what is known of a meter's empty slots, wherever that is kept.
+func (h *history) allGaps(number uint32) (all gaps) {
+	s := h.states.At(number)
+	if g := h.recordOf(s); g == nil {
+		h.beginGaps(&all, s)
+	} else if all = *g; h.panels.has(number) {
+		all.advance(max(all.anchor, h.tick(s.until-1)/ticksPerSlot))
+	}
+	h.panels.addTo(&all, number)
+	return all
+}
+
+// adoptGaps gives a meter that has no gaps those of a record.
+func (h *history) adoptGaps(number uint32, from gaps) {
+	if g := h.newGaps(number); g != nil {
+		g.empty, g.anchor = from.empty, from.anchor
+		return
+	}
+	h.states.At(number).setPast(maxSpan)
+	for i, word := range from.empty {
+		newest := from.anchor - 64*int64(i)
+		for ; word != 0; word &= word + word&-word {
+			h.openInPanels(number, newest+1-int64(bits.TrailingZeros64(word+word&-word)), newest+1-int64(bits.TrailingZeros64(word)))
+		}
+	}
 }
 
 // CloseGaps looks at up to count records of gaps, starting at the index from, and frees those in which no point above

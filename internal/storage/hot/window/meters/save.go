@@ -58,20 +58,21 @@ func (t *Table) AppendHistory(page []byte, from, to int, until int64) []byte {
 	last := t.tick(until - 1)
 	page = binary.AppendUvarint(binary.AppendUvarint(page, t.scale), uint64(until))
 	for number := uint32(from); int(number) < to; {
-		s, alike := t.states.At(number), uint32(1)
+		s, alike, gapped := t.states.At(number), uint32(1), t.hasGaps(number)
 		newest, past := t.tick(s.until-1), s.past()
-		for ; int(number+alike) < to; alike++ {
-			if other := t.states.At(number + alike); other.past() != past || t.tick(other.until-1) != newest {
+		for ; !gapped && int(number+alike) < to; alike++ {
+			if other := t.states.At(number + alike); other.past() != past || t.tick(other.until-1) != newest || t.panels.has(number+alike) {
 				break
 			}
 		}
-		number += alike
 		page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(alike-1)), uint64(max(last-newest, 0)))
-		page = binary.AppendUvarint(page, uint64(min(past, maxSpan+1)))
-		if past > maxSpan {
-			g := t.gaps.At(past - maxSpan - 1)
-			page = appendEdges(binary.AppendVarint(page, last/ticksPerSlot-g.anchor), g.empty)
+		if gapped {
+			g := t.allGaps(number)
+			page = appendEdges(binary.AppendVarint(binary.AppendUvarint(page, maxSpan+1), last/ticksPerSlot-g.anchor), g.empty)
+		} else {
+			page = binary.AppendUvarint(page, uint64(past))
 		}
+		number += alike
 	}
 	return page
 }
@@ -246,22 +247,19 @@ func (l *Loader) restoreGaps(d *varint.Reader, lastSlot int64) {
 	number := uint32(l.restored - 1)
 	anchor, empty := lastSlot-d.Int(), readEdges(d)
 	newest := l.tick(l.states.At(number).until-1) / ticksPerSlot
-	g := l.newGaps(number)
-	if g == nil {
-		return
-	}
 	l.states.At(number).pace &^= maxStep // Its step was not saved, and it may well leave further gaps.
+	saved := gaps{empty: empty, anchor: anchor}
 	if anchor <= newest && anchor >= 0 {
-		g.anchor, g.empty = anchor, empty
+		l.adoptGaps(number, saved)
 		return
 	}
-	saved := gaps{empty: empty, anchor: anchor}
-	g.anchor = newest
+	g := gaps{anchor: newest}
 	for slot := max(newest-gapSlots+1, 0); slot < newest; slot++ {
 		if saved.fill(slot) {
 			g.open(slot, slot+1)
 		}
 	}
+	l.adoptGaps(number, g)
 }
 
 // Whole reports whether every meter has been listed, and has its history.

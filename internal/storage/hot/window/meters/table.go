@@ -65,7 +65,7 @@ func newTable(scale uint64) *Table {
 
 // Bytes returns the memory in use.
 func (t *Table) Bytes() int64 {
-	return t.text.Bytes() + t.offsets.Bytes() + indexBytes(t.Len()) + t.tags.Bytes() + t.states.Bytes() + t.gaps.Bytes() +
+	return t.text.Bytes() + t.offsets.Bytes() + indexBytes(t.Len()) + t.tags.Bytes() + t.states.Bytes() + t.gaps.Bytes() + t.panels.bytes() +
 		4*int64(t.listed) + 2*int64(t.Len()) // the lists, and the bounds of filed times
 }
 
@@ -77,6 +77,7 @@ func (t *Table) Free() {
 	t.tags.Free()
 	t.states.Free()
 	t.gaps.Free()
+	t.panels.all.Free()
 }
 
 func (t *Table) hash(id []byte) uint32 { return skew(maphash.Bytes(t.seed, id)) }

@@ -276,3 +276,54 @@ func BenchmarkLoad(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/meter")
 }
+
+// Far more meters are late than may have records, so their gaps move between records and panels.
+func TestManyLateMetersHaveNoRepeatPassForNew(t *testing.T) {
+	const meters = 300
+	for _, scant := range []bool{false, true} {
+		random, table := rand.New(rand.NewPCG(5, 6)), New(15*time.Minute)
+		for meter := range meters {
+			resolve(t, table, []string{fmt.Sprint("m", meter)})
+		}
+		type sending struct {
+			meter uint32
+			stamp int64
+		}
+		var sent []sending
+		arriving, late, suspected := map[int][]sending{}, 0, 0
+		for step := range 400 {
+			now := 19e17 + int64(step)*15e9
+			for meter := range uint32(meters) {
+				delay := 0
+				if step > 0 && random.IntN(10) == 0 {
+					delay, late = random.IntN(40), late+1
+				}
+				arriving[step+delay] = append(arriving[step+delay], sending{meter, now + random.Int64N(2e9)})
+			}
+			table.SaveMemory(scant)
+			for _, s := range arriving[step] {
+				if sent = append(sent, s); suspect(table, s.meter, s.stamp) {
+					suspected++
+				}
+			}
+			switch random.IntN(20) {
+			case 0:
+				dictionary, history := pagesOf(table, now+2e9)
+				table = load(t, dictionary, history)
+			case 1:
+				table = thinned(t, table, now-900e9)
+			case 2:
+				table.CloseGaps(0, meters, now-900e9)
+				table.ClosePanels(0, meters, now-900e9)
+			}
+			for range 2000 {
+				if again := sent[len(sent)-1-random.IntN(min(len(sent), 70*meters))]; !suspect(table, again.meter, again.stamp) {
+					t.Fatalf("step %d: a repeat passes for new", step)
+				}
+			}
+		}
+		if !scant && suspected > late/20 {
+			t.Errorf("%d points are suspects, and %d were late", suspected, late)
+		}
+	}
+}

@@ -86,11 +86,8 @@ func (t *Thinning) Finish(floor int64) (*Table, error) {
 		}
 		s := t.old.states.At(number)
 		*t.next.states.At(renumbered) = *s
-		if s.past() > maxSpan {
-			if g := t.next.newGaps(renumbered); g != nil {
-				old := t.old.gaps.At(s.past() - maxSpan - 1)
-				g.empty, g.anchor = old.empty, old.anchor
-			}
+		if t.old.hasGaps(number) {
+			t.next.adoptGaps(renumbered, t.old.allGaps(number))
 		}
 	}
 	t.next.MarkAllFiled()
