@@ -92,6 +92,7 @@ func (r *Report) code(c *coder) {
 	if c.version > baseReportVersion {
 		c.float(&r.Usage.Stolen)
 		c.float(&r.Usage.Meters)
+		numbers(c, &r.Lines.Requests, &r.Lines.Scattered)
 		for kind := range r.Usage.Work {
 			numbers(c, &r.Usage.Work[kind])
 		}

@@ -55,6 +55,14 @@ func (u Usage) Full(was bool) bool {
 type Lines struct {
 	Stored  int64
 	Refused int64 // because the cluster was too busy, or did not answer
+	// Requests counts those with live points, and Scattered those of them that IsScattered.
+	Requests, Scattered int64
+}
+
+// IsScattered reports whether a request for some of the groups that take live points would gain if those were fewer.
+func IsScattered(groups, front int) bool {
+	const many = 8
+	return groups >= min(many, (front+1)/2)
 }
 
 // MaintenanceRequest puts nodes into maintenance for a time from now. A time of

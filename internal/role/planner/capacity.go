@@ -86,6 +86,8 @@ type frontMemory struct {
 	// bearable is the points a second that keep a group's leader easyBusy, or 0 until that is measured.
 	bearable  float64
 	saturated bool
+	fanOut    fanOut
+	regional  spell // how long hardly any request has been scattered
 	// These are of a store in reserve, of the leaders now, and of the leaders before the width last changed.
 	idle, latest, former gauging
 	roomy                spell         // how long a narrower front would have done
@@ -225,7 +227,7 @@ func (p *Planner) measureLeaders(view *cluster.View, groups map[timeline.GroupID
 	f.latest = survey.store
 }
 
-// watchRoom notes whether a narrower front would do for a layout's load.
+// watchRoom notes whether a narrower front would do for a layout's load, and whether requests would gain by it.
 func (p *Planner) watchRoom(l *layout) {
 	f := &p.front
 	if !f.roomy.on {
@@ -233,7 +235,8 @@ func (p *Planner) watchRoom(l *layout) {
 	}
 	f.peak = max(f.peak, l.total)
 	known := p.secondsKnown() >= periodSeconds && l.total >= leastLoad && !p.disturbances.refusing()
-	f.roomy.note(p.now, known && l.mayNarrowTo(l.narrowestFor(f.peak)))
+	f.regional.note(p.now, known && f.fanOut.isRegional())
+	f.roomy.note(p.now, known && f.fanOut.isScattered() && l.mayNarrowTo(l.narrowestFor(f.peak)))
 }
 
 // groupsFor returns how many groups that share no store would carry a load with ease.
@@ -264,6 +267,9 @@ func (l *layout) shortage(width int) (wanted int, cause string) {
 	f, load := &l.planner.front, l.total
 	if f.changing(l.planner.now, l.view) {
 		return 0, ""
+	}
+	if f.regional.lasted(f.patience) && !l.planner.shaken() {
+		return math.MaxInt32, "hardly any request has points for many groups"
 	}
 	if l.planner.shaken() && !f.saturated {
 		load = l.recent.mean(0, max(1, l.planner.secondsKnown())) // A fault's backlog comes as a burst.

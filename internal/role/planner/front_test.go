@@ -18,7 +18,9 @@ func lightFarm(t *testing.T, busy float64) *farm {
 	t.Parallel()
 	w := newWorld(t, 1, frontStores, "a", "b", "c").addCollectors(frontStores, false)
 	w.view.Format, w.view.Settings.MinFront, w.view.Settings.LateWindow = cluster.FormatFront, leastFront, 3*time.Minute
-	return newFarm(w, frontStores, busy)
+	f := newFarm(w, frontStores, busy)
+	f.scattered = 100
+	return f
 }
 
 // narrowFarm returns one whose front has narrowed and come to rest.
@@ -116,6 +118,18 @@ func TestAGroupIsGivenNoMoreThanOneCoreCanApply(t *testing.T) {
 
 func TestABusyClusterKeepsAllItsGroups(t *testing.T) {
 	lightFarm(t, 0.4).staysWide()
+}
+
+func TestTheFrontIsNarrowOnlyWhileRequestsAreScattered(t *testing.T) {
+	f := lightFarm(t, 0.02)
+	f.scattered = 0
+	f.staysWide()
+	f.scattered = 5
+	f.until(time.Minute, "the front narrows", func() bool { return !f.isWide() })
+	f.scattered = 1
+	f.stays(2*time.Minute, "the narrow front", func() bool { return !f.isWide() })
+	f.scattered = 0
+	f.until(2*time.Minute, "all groups take points", f.isWide)
 }
 
 func TestASmallClusterHasNoReserves(t *testing.T) {

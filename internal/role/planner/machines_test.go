@@ -38,14 +38,15 @@ type machine struct {
 // the leader, and is sent again later.
 type farm struct {
 	*world
-	machines map[string]*machine
-	bytes    map[timeline.GroupID]int64
-	copied   map[uint64]int64 // by replica, for those still being copied
-	backlog  map[timeline.GroupID]float64
-	meters   map[timeline.GroupID]float64 // those that it has had in the last late window, in steps of one window
-	lines    cluster.Lines
-	leading  float64                      // what a point costs its leader
-	arrivals map[timeline.GroupID]float64 // how many times the fresh load reached the leader in the last second
+	machines  map[string]*machine
+	bytes     map[timeline.GroupID]int64
+	copied    map[uint64]int64 // by replica, for those still being copied
+	backlog   map[timeline.GroupID]float64
+	meters    map[timeline.GroupID]float64 // those that it has had in the last late window, in steps of one window
+	lines     cluster.Lines
+	scattered int64                        // of each 100 requests, how many the router calls that
+	leading   float64                      // what a point costs its leader
+	arrivals  map[timeline.GroupID]float64 // how many times the fresh load reached the leader in the last second
 }
 
 // newFarm returns a formed cluster of equal stores, each about so busy.
@@ -131,6 +132,7 @@ func (f *farm) second() {
 			f.Observe(f.clock, report)
 		}
 	}
+	f.lines.Requests, f.lines.Scattered = f.lines.Requests+100, f.lines.Scattered+f.scattered
 	f.Observe(f.clock, &cluster.Report{Identity: cluster.Identity{Name: "router"}, Lines: f.lines, Slow: f.slowLeaders()})
 }
 

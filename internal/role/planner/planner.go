@@ -103,6 +103,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	node.observe(now, r.Usage, p.mean)
 	node.coldless.note(now, slices.ContainsFunc(r.Problems, func(p cluster.Problem) bool { return p.Kind == "cold_store_failing" }))
 	p.disturbances.count(now, node.lines, r.Lines)
+	p.front.fanOut.count(now, node.lines, r.Lines)
 	node.lines, node.firstHeard = r.Lines, cmp.Or(node.firstHeard, now)
 	node.keepsUp = len(r.Replicas) > 0 && !slices.ContainsFunc(r.Replicas, func(replica cluster.ReplicaReport) bool { return !replica.CaughtUp })
 	for _, addr := range r.Slow {

@@ -85,6 +85,7 @@ type Router struct {
 	// The memory of parcels, and of points that wait for a newer view.
 	points, unsure stock
 
+	fanOut                fanOut
 	accepted, shed, calls atomic.Int64
 	refused               [point.Outcomes]atomic.Int64
 }
