@@ -29,6 +29,7 @@ type Service struct {
 	identity   func() cluster.Identity
 	stopwatch  *stopwatch
 	founding   *sched.Semaphore
+	claiming   *sched.Semaphore
 	leader     atomic.Pointer[leader] // nil unless this member leads
 	callers    callers
 	redirected callers // those that this member could send to a leader
@@ -45,7 +46,7 @@ type Service struct {
 func New(agent *member.Agent, host *consensus.Host, identity func() cluster.Identity, boot Boot) *Service {
 	return &Service{
 		rt: agent.Runtime, log: agent.Log, agent: agent, host: host, identity: identity,
-		founding: sched.NewSemaphore(agent.Runtime, 1), stopwatch: openStopwatch(agent.FS, boot),
+		founding: sched.NewSemaphore(agent.Runtime, 1), claiming: sched.NewSemaphore(agent.Runtime, 1), stopwatch: openStopwatch(agent.FS, boot),
 	}
 }
 

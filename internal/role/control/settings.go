@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"reflect"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -63,9 +64,19 @@ func checkFormat(view *cluster.View, settings *cluster.Settings) error {
 	return nil
 }
 
+// claimWait is how long a claim waits for the one before it.
+const claimWait = 2 * time.Second
+
 // learn records the names that a router has seen. If two routers offer a first
 // measurement name, the one that commits first wins.
 func (l *leader) learn(seen cluster.Sighting) (none, error) {
+	if seen.Claim != "" {
+		// Each of a new cluster's first requests makes a claim, and the stores need be asked only once.
+		if !l.claiming.Acquire(1, claimWait) {
+			return none{}, rpc.Errorf(rpc.Unavailable, "another claim to the first measurement is being settled")
+		}
+		defer l.claiming.Release(1)
+	}
 	if seen.Claim != "" && l.view().Settings.Unclaimed() {
 		// A router that is cut off from control may have stored points under a name already.
 		agreed, err := l.agent.SettleClaim(seen.Claim)
