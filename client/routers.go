@@ -44,7 +44,7 @@ type router struct {
 	// failed keeps requests away until a check finds the router ready, or it answers one that had nowhere else to go.
 	failed    atomic.Bool
 	recheckAt atomic.Int64
-	readyAt   atomic.Int64 // when a check last found it ready, in Unix nanoseconds
+	readyAt   atomic.Int64 // when a check or an answer last showed it ready, in Unix nanoseconds
 	// reached is set once the URL has given an answer, and unfit if it has failed the checks of TLS.
 	reached, unfit atomic.Bool
 
@@ -149,6 +149,10 @@ func (r *routers) recheck(to *router) {
 }
 
 func (r *routers) check(to *router) health {
+	// In an overload all requests are late. The answers to others then show as much as a check, which would add to the load.
+	if time.Since(time.Unix(0, to.readyAt.Load())) < lookAgain && !to.failed.Load() {
+		return ready
+	}
 	to.checking <- struct{}{}
 	defer func() { <-to.checking }()
 	if age := time.Since(to.checked); age < lookAgain || age < suspectAfter && to.health != ready {

@@ -161,3 +161,28 @@ func TestARouterThatRefusesAndIsNotReadyGetsNoMoreWritesUntilItIs(t *testing.T) 
 	cut.unready.Store(false)
 	writeUntil(t, c, "the client returns", func() bool { return cut.writes.Load() > 1 })
 }
+
+func TestARouterThatAnswersOtherWritesIsNotChecked(t *testing.T) {
+	t.Parallel()
+	var checks atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			checks.Add(1)
+		}
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	defer server.Close()
+	c := mustNew(t, Config{URLs: []string{server.URL}})
+	began := time.Now()
+	writeLine(t, c)
+	found := c.routers.check(c.routers.list[0])
+	// If the machine has held this test up, the answer is too old to count.
+	if isFresh := time.Since(began) < lookAgain; found != ready || isFresh && checks.Load() > 0 {
+		t.Errorf("after %d checks the router's health is %d", checks.Load(), found)
+	}
+	time.Sleep(lookAgain)
+	c.routers.check(c.routers.list[0])
+	if checks.Load() == 0 {
+		t.Error("an old answer stands in for a check")
+	}
+}

@@ -107,6 +107,9 @@ func (r *routers) do(to *router, req *http.Request, patience time.Duration) (*ht
 		return nil, r.blame(to, err)
 	}
 	to.reached.Store(true)
+	if resp.StatusCode/100 == 2 && resp.Header.Get(stoppingHeader) == "" && resp.Header.Get(unreadyHeader) == "" {
+		to.readyAt.Store(time.Now().UnixNano())
+	}
 	r.lastWait.Store(int64(time.Since(start)))
 	resp.Body = watchedBody{resp.Body, w}
 	return resp, nil
