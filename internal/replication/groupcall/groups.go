@@ -14,8 +14,11 @@ type group struct {
 	// confirmed is the member that was last shown to lead, at confirmedAt.
 	confirmed   string
 	confirmedAt time.Duration
-	questions   map[string]questions // by member
-	refusedAt   time.Duration        // when an attempt last found no leader
+	// members are the candidates by the view of a moment. Each waiting attempt needs them 50 times a second.
+	members   []string
+	membersAt cluster.Moment
+	questions map[string]questions // by member
+	refusedAt time.Duration        // when an attempt last found no leader
 	// stamp names the last acknowledged write, and acceptedAt is when a loss had last been accepted in the group by
 	// then.
 	stamp      cluster.Stamp
@@ -61,6 +64,13 @@ func (g *groups) confirm(id timeline.GroupID, addr string, began, now time.Durat
 		if !known.ledByAnother(addr, began) {
 			known.leader, known.confirmed, known.confirmedAt = addr, addr, now
 		}
+		return known
+	})
+}
+
+func (g *groups) noteMembers(id timeline.GroupID, addrs []string, at cluster.Moment) {
+	g.change(id, func(known group) group {
+		known.members, known.membersAt = addrs, at
 		return known
 	})
 }

@@ -105,25 +105,41 @@ func (c *Caller) awaitLeader(group timeline.GroupID, failed string, timeout time
 	}
 }
 
-// askForNews leaves a question with each member that has none. It leaves out the doubted one, unless that is to be asked too.
+// awaitControl is awaitLeader for a node among many, which all look for control at once. It asks only the member that it will try
+// next. News of the member that has just failed does not end the wait, since a new leader refuses some requests for a while.
+func (c *Caller) awaitControl(next, failed string, failure error, timeout time.Duration) {
+	const group = cluster.ControlGroup
+	began, end := c.rt.Elapsed(), sched.After(c.rt, timeout/2+time.Duration(c.rt.Rand()%uint64(max(timeout/2, 1))))
+	for c.leaveQuestion(group, next, failed); end.Left() > 0; sched.Sleep(c.rt, min(reviewPause, end.Left())) {
+		if known := c.groups.get(group); known.confirmedAt > began && (known.confirmed != failed || rpc.CodeOf(failure) == rpc.NotLeader) {
+			return
+		}
+	}
+}
+
+// askForNews leaves a question with each member. It leaves out the doubted one, unless that is to be asked too.
 func (c *Caller) askForNews(group timeline.GroupID, doubted string, askDoubted bool) {
-	view, now := c.view.View(), c.rt.Elapsed()
 	for _, member := range c.candidates(group) {
-		if member == doubted && !askDoubted {
-			continue
+		if member != doubted || askDoubted {
+			c.leaveQuestion(group, member, doubted)
 		}
-		var due bool
-		c.groups.question(group, member, func(q *questions) {
-			// One in HoldFor is free. Any more count as polls, and so do those to a member that has left the last unanswered.
-			isFree := q.news.isIdle(now-longestAskPause) || now >= q.askedAt+HoldFor && (!q.ignored || controlPause(view, group) > 0)
-			due = !q.open && (isFree || now >= q.news.nextAt && c.mayPoll(view, group, member, now)) && q.news.take(askPause, now)
-			if due {
-				q.open, q.askedAt = true, now
-			}
-		})
+	}
+}
+
+// leaveQuestion asks a member for news, in the background, unless it has such a question or has just had one.
+func (c *Caller) leaveQuestion(group timeline.GroupID, member, doubted string) {
+	var due bool
+	view, now := c.view.View(), c.rt.Elapsed()
+	c.groups.question(group, member, func(q *questions) {
+		// One in HoldFor is free. Any more count as polls, and so do those to a member that has left the last unanswered.
+		isFree := q.news.isIdle(now-longestAskPause) || now >= q.askedAt+HoldFor && (!q.ignored || controlPause(view, group) > 0)
+		due = !q.open && (isFree || now >= q.news.nextAt && c.mayPoll(view, group, member, now)) && q.news.take(askPause, now)
 		if due {
-			c.rt.Go(func() { c.ask(member, Question{Group: group, Waits: true, Doubted: doubted}) })
+			q.open, q.askedAt = true, now
 		}
+	})
+	if due {
+		c.rt.Go(func() { c.ask(member, Question{Group: group, Waits: true, Doubted: doubted}) })
 	}
 }
 

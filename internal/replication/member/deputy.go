@@ -25,6 +25,9 @@ const (
 
 var errNotPassed = rpc.Errorf(rpc.Failed, "the deputy could not pass the report on")
 
+// errNoLeader is a deputy's answer if it has found no leader to pass the report to.
+var errNoLeader = &rpc.Error{Code: rpc.NotLeader}
+
 // section is a node's deputy and time of reporting, as of one revision of the view.
 type section struct {
 	revision uint64
@@ -59,6 +62,14 @@ func (a *Agent) section() section {
 		}
 	}
 	return d.section
+}
+
+// Deputy returns the address of the store that speaks to control for this node, or "" if that is none or this node itself.
+func (a *Agent) Deputy() string {
+	if deputy := a.section().deputy; deputy != a.Endpoint.Addr() {
+		return deputy
+	}
+	return ""
 }
 
 func (a *Agent) trust(deputy string, works bool) {
@@ -126,11 +137,14 @@ func (a *Agent) passBundle() {
 	for i, req := range requests {
 		reports[i] = req.Body
 	}
-	taken, _ := a.tellLeader(rpc.KindReports, bundleTimeout, func() []byte { return cluster.EncodeBundle(reports) })
+	taken, err := a.tellLeader(rpc.KindReports, bundleTimeout, func() []byte { return cluster.EncodeBundle(reports) })
 	for i, req := range requests {
-		if i < len(taken) && taken[i] == 1 {
+		switch {
+		case rpc.CodeOf(err) == rpc.Unavailable:
+			req.Reply(nil, errNoLeader)
+		case i < len(taken) && taken[i] == 1:
 			req.Reply(nil, nil)
-		} else {
+		default:
 			req.Reply(nil, errNotPassed)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	// eagerPause replaces reportPause while a node with no deputy is not ready, since control may be
 	// waiting for its report.
 	eagerPause = 200 * time.Millisecond
+	// A node whose deputy finds no leader looks for itself with one report in ownSearchEvery.
+	ownSearchEvery = 4
 )
 
 // KeepReporting tells the control leader how the node is, for as long as it runs. It skips a report that is nil.
@@ -63,8 +65,10 @@ func (a *Agent) report(deputy string, body func() []byte) error {
 	if deputy != "" {
 		_, err := a.Endpoint.Call(deputy, rpc.KindPassReport, deputyTimeout, body())
 		a.trust(deputy, err == nil)
-		if err == nil {
-			return nil
+		// While control is silent to both, the deputy searches for the whole section. It may be the one that is cut off, so not always.
+		searches := rpc.CodeOf(err) == rpc.NotLeader && a.Overdue() && a.Runtime.Rand()%ownSearchEvery != 0
+		if err == nil || searches {
+			return err
 		}
 	}
 	_, err := a.tellLeader(rpc.KindReport, statusTimeout, body)

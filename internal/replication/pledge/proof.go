@@ -63,7 +63,7 @@ func groupsOf(view *cluster.View, disk uint64) (groups []*cluster.Group) {
 func (k *Keeper) confirm() {
 	k.agent.Await(sched.Forever, (*cluster.View).Formed)
 	for turn := 0; k.host.Mark().Boot != 1; turn++ {
-		horizon, err := k.serveConfirm("", struct{}{})
+		horizon, err := k.askToConfirm(turn)
 		if peers := k.peerList(k.agent.View()); err != nil && len(peers) > 0 && !k.agent.Overdue() {
 			// The view comes through a peer, so some peer reaches control.
 			addr := k.agent.View().Node(peers[turn%len(peers)].Node).Addr
@@ -78,6 +78,17 @@ func (k *Keeper) confirm() {
 	k.vault.dropRestored()
 	k.confirmed.Store(true)
 	k.vaultChanged.Notify()
+}
+
+// askToConfirm asks control. After a stop of all nodes every store does, so most attempts go through the deputy, where one call serves many.
+func (k *Keeper) askToConfirm(turn int) (horizon int64, _ error) {
+	const ownEvery = 4
+	deputy, heard := k.agent.Deputy(), k.agent.Endpoint.AnsweredAt
+	answers := turn == 0 || heard(deputy) > 0 && k.agent.Runtime.Elapsed()-heard(deputy) < 2*confirmTimeout
+	if deputy != "" && answers && turn%ownEvery != ownEvery-1 {
+		return rpc.CallJSON[int64](k.agent.Endpoint, deputy, rpc.KindConfirm, 2*confirmTimeout, struct{}{})
+	}
+	return k.serveConfirm("", struct{}{})
 }
 
 // serveConfirm returns a horizon that is no lower than control's was when the call began.
