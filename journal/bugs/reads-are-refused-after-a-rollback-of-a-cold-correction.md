@@ -1,6 +1,6 @@
 # Reads are refused after a rollback of a cold correction
 
-**Open.** It comes from the wait that [an earlier fix](09-all-disks-put-back.md) added.
+It came from the wait that [an earlier fix](09-all-disks-put-back.md) added.
 
 **How it shows.** A cold point is corrected, and all stores are soon put back to before that. The group's reads are refused for 3 beats, which is 15 minutes at the defaults.
 
@@ -13,4 +13,6 @@ A false loss stays until an operator accepts it, while the refusal ends by itsel
 
 **Not tried.** Giving a commit of cold points a stamp that routers repeat, as they do for writes. That would end the wait whenever the router survives, and changes the log's receipts and a message.
 
-**Test.** `test/known/reads-are-refused-after-a-rollback-of-a-cold-correction.py` is expected to fail.
+**Fix.** Answers have since got a third state. If the other history has only imported, the group answers during the wait, and calls the time of those imports `unverified`. Reads of other time are exact. That also ends the refusal after `recover --drop` of such a correction.
+
+**Test.** `test/fixed/reads-are-refused-after-a-rollback-of-a-cold-correction.py` and `reads-are-refused-after-a-choice-of-orders.py`.

@@ -12,8 +12,10 @@ import (
 // Doubts implements query.Source. Each cause of doubt that a store can see adds its own here.
 func (p *pageSource) Doubts(sel point.Selector) []cluster.Doubt {
 	doubts := slices.Concat(p.doubts.Doubts(sel), p.machine.store.rollCalls.Doubts())
-	if span := p.machine.unverified(p.doubts); !span.Empty() {
-		doubts = append(doubts, cluster.Doubt{Kind: cluster.Unverified, From: span.From, To: span.To})
+	for _, span := range []point.Span{p.machine.unverified(p.doubts), p.imported} {
+		if !span.Empty() {
+			doubts = append(doubts, cluster.Doubt{Kind: cluster.Unverified, From: span.From, To: span.To})
+		}
 	}
 	return doubts
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -23,6 +24,8 @@ type pageSource struct {
 	machine *machine
 	// doubts were taken before the snapshot, so none has ended for points that it lacks.
 	doubts *doubt.Record
+	// imported is the time in which the group may have forgotten an import, as Whole has found it.
+	imported point.Span
 	// planned is the catalog by which a cold sum was planned. Its stand-ins may have changed since.
 	planned *catalog.Catalog
 }
@@ -31,6 +34,11 @@ func (p *pageSource) Whole(sel point.Selector) error {
 	m := p.machine
 	if err := cmp.Or(refuseUnbackdated(sel, p.catalog, m.store.agent.View()), m.recovery.Whole(p.Snapshot, sel)); err != nil {
 		return err
+	}
+	// No router's acknowledgment can cut this doubt short, and it concerns only some cold time.
+	if health := m.keeper.Health(); !health.Imported.Empty() && m.Format() >= cluster.FormatDoubts {
+		p.imported = health.Imported
+		return nil
 	}
 	return doubtOfReads(m)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -70,7 +71,8 @@ func (k *Keeper) reckon() error {
 		imports := lostImports(k.catalog, &h.last)
 		return k.group.Accounts(h.last.Receipt.LastAck) && (imports.ID == 0 || !resuming && k.tier.Runtime.Elapsed() >= h.due && k.group.Declare(imports))
 	})
-	k.health.update(func(h *Health) { h.searched, h.Doubts = true, len(f.histories) > 0 })
+	imported := k.onlyImported()
+	k.health.update(func(h *Health) { h.searched, h.Doubts, h.Imported = true, len(f.histories) > 0, imported })
 	if len(f.histories) == 0 {
 		return nil
 	}
@@ -78,6 +80,19 @@ func (k *Keeper) reckon() error {
 		k.group.Heed(f.histories[i].last.Receipt.LastAck)
 	}
 	return catalog.ErrOvertaken
+}
+
+// onlyImported returns the time into which the forgotten histories have imported. It is empty if one has stored other points too.
+func (k *Keeper) onlyImported() point.Span {
+	span := point.Span{From: math.MaxInt64}
+	for _, h := range k.rivals.forgotten.histories {
+		if !k.group.Accounts(h.last.Receipt.LastAck) {
+			return point.Span{}
+		}
+		imports := lostImports(k.catalog, &h.last)
+		span.From, span.To = min(span.From, imports.From), max(span.To, imports.Until)
+	}
+	return span
 }
 
 // lostImports returns the known loss of the cold time into which a forgotten history has imported since the group's last manifest. It has

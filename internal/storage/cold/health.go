@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -20,6 +21,8 @@ type Health struct {
 	Rival string
 	// Doubts says that the bucket shows points which the group may have forgotten, and no known loss has been declared for them yet.
 	Doubts bool
+	// Imported is the time that those points lie in, if imports of cold time brought them all. It is empty otherwise.
+	Imported point.Span
 	// Undecided says that the group was rebuilt, and waits for an operator to choose its history.
 	Undecided bool
 	// searched says that the Keeper has looked for such points.
@@ -69,7 +72,7 @@ func (h Health) Problems() (problems []cluster.Problem) {
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
 	}
 	if h.Doubts {
-		add("reclaiming", "The cold store shows points that a group lacks, as after its disks were put back. Its reads fail until it has told that from a "+
+		add("reclaiming", "The cold store shows points that a group lacks, as after its disks were put back. Its reads fail or are unverified until it has told that from a "+
 			"copy of the cluster, which takes up to a late window.")
 	}
 	if h.Undecided {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A cold point is corrected, and all stores are then put back to before that. A minute later, reads of it are still refused.
+"""A cold point is corrected, and all stores are then put back to before that. Reads of it must be answered within a minute.
 
-They should give the corrected value, or declare a loss. TRIGGER=0 makes no correction.
+They should give the corrected value, or declare a loss or a doubt. TRIGGER=0 makes no correction.
 """
 import time
 from rig import S, TRIGGER, Cluster, now, run, say, snapshot, soon
@@ -41,8 +41,8 @@ def case() -> tuple[bool, str]:
     code, answer = read()
     loads = [row["load"]["sum"] for row in answer.get("rows", [])]
     say(code, answer)
-    return loads == wanted or not answer.get("complete"), f"""the acknowledged loads are {wanted}; a read gives {loads} with
-        complete={answer.get('complete')}, and health is {c.status().get('health')}"""
+    return loads == wanted or not answer.get("complete") or bool(answer.get("doubts")), f"""the acknowledged loads are {wanted}; a read gives {loads} with
+        complete={answer.get('complete')} and the doubts {answer.get('doubts')}, and health is {c.status().get('health')}"""
 
 
 run(case)

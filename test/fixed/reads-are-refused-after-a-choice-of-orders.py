@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Control is recovered from a store that missed a correction of a cold point, and the operator drops that order. Reads stay refused.
+"""Control is recovered from a store that missed a correction of a cold point, and the operator drops that order.
 
-Within 45 s they should be answered. With TRIGGER=0 there is no correction.
+Within 45 s reads should be answered. With TRIGGER=0 there is no correction.
 """
 from rig import *
 from _recovery import asked, recover_without
