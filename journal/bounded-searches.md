@@ -34,6 +34,15 @@ The second has 6 one-core stores at 1.25 M points/s from 75 routers, through a c
 | First 4 s of the return | 2.38 s | 0.42 s |
 | The next 10 s | 3.07 s | 0.83 s |
 
+At a restart of all, control's worst second still grew with the nodes, since each store asked for a confirmed view until the new leader could give one. Stores now ask through their deputies, and leave the search for the leader to them three times in four.
+
+| Packets in control's worst second | 240 nodes | 600 |
+|---|--:|--:|
+| Held questions | 2,367 | |
+| Through deputies too | 1,362 | 2,546 |
+
+What is left at 600 is each node's first contact: its mark and its first view. Control's busiest member used 22% of its core over the ten seconds.
+
 ## A wrong guess
 
 Held questions and the budgets alone mended the large cluster, and did nothing for a full store: its polls stayed at 400 packets a second, since every late answer looked like silence. Noting late answers mended that.

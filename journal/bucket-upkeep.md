@@ -32,6 +32,20 @@ Those from 16 KiB on now have 16 places of their own. In one pool a manifest wou
 
 No call failed. The machine was overloaded during the second set, which the last row shows. No run on separate machines has repeated this.
 
+## Is one cold store enough for a thousand machines?
+
+`BenchmarkLifeOfABlock` has 900 clients make the 13 requests that go with a block's copy, against a real process. With copies of 400 KiB, those took it 4.1 ms of processor time on a memory disk, and 6.4 to 9.9 ms on a disk that others were using.
+The plan whose queries failed makes about 60 such files a second, by count, which is under 0.6 of a core. At default settings the fleet puts 20 MB/s and reads under 60. So the process does not bind, and nor does a link of 10 Gbit/s. A link of a few hundred Mbit/s does, as in that run.
+
+One process would bind a scan of the whole fleet's cold time, and its one disk has no redundancy. Spreading the groups' folders over several processes was not built: each would need its own mark and claim, their number could never change without a copy, and any S3 service does that already.
+
+| Change | Gain |
+|---|---|
+| A sweep downloads no dead object if the service has repeated the deletion's condition | One read of each segment that is merged, and two further requests for each deletion, by count |
+| SHA-256 in place of MD5, where both processors have instructions for it | With copies of 8 MiB, the cold store took 19.2 to 20.2 ms for each where it took 24.9 to 26.3. Both ends together took 5.4 to 5.9 s of user time for 9.3 to 9.5. Three runs each, in turn |
+
+CRC-32C would be cheaper still, but the digest is what ties a body to its signature. Other services keep MD5, since none but MinIO can be tried here.
+
 ## The sweep
 
 A sweep listed a group's whole folder after every change, and rebuilt the list of the catalog's names for each object: 8 CPU-seconds for 87,000 objects, and 76 for a full group's 870,000, every 15 minutes.
