@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/bench"
@@ -52,7 +54,7 @@ var hoursAsMinutes = []plant.Edit{
 	{File: "storage/summary/format.go", Old: "slabBuckets = 96", New: "slabBuckets = 24"},
 	{File: "storage/summary/format.go", Old: "w.To-w.From <= 2*w.slab()", New: "w.To-w.From < 2*w.slab()"},
 	// A follower's copies are too small to leave the page cache as they are written.
-	{File: "seam/disk/sealed.go", Old: "name = sealedName(w.stem,", New: "if w.sink.uncached {\nUncache(w.sink.file)\n}\nname = sealedName(w.stem,"},
+	{File: "seam/disk/sealed.go", Old: "name = sealedName(w.stem,", New: "w.sink.synced = -sealedSyncBytes\nif w.sink.uncached {\n_ = w.SyncIfDue()\n}\nname = sealedName(w.stem,"},
 	// The page cache is as scarce as at full size, though the stores cannot tell.
 	{File: "role/store/budget.go", Old: "ExpectPageCache(memory - report.Usage.MemoryBytes)", New: "ExpectPageCache(0)"},
 	{File: "storage/hot/sealed/limits.go", Old: "\treturn l\n", New: "\tl.Spans = []int64{l.Spans[0], int64(time.Minute), int64(2 * time.Minute)}\n\treturn l\n"},
@@ -116,7 +118,16 @@ func (s *setup) program(p plan) (string, error) {
 	if _, err := os.Stat(path); err == nil {
 		return path, nil
 	}
-	tree, err := plant.NewTree(filepath.Join(s.source, "internal"), p.edits)
+	root := filepath.Join(s.source, "internal")
+	// An earlier release may lack what an edit is about. A test holds them all against the present sources.
+	edits := slices.DeleteFunc(slices.Clone(p.edits), func(e plant.Edit) bool {
+		_, err := plant.NewTree(root, []plant.Edit{e})
+		if err != nil {
+			log.Print("leaving an edit out: ", err)
+		}
+		return err != nil
+	})
+	tree, err := plant.NewTree(root, edits)
 	if err = errors.Join(err, os.MkdirAll(dir, 0o777)); err != nil {
 		return "", err
 	}

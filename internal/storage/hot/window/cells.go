@@ -75,17 +75,27 @@ func (p *page) cellOf(meter uint32) cell {
 type cells struct {
 	words region.Arena
 	pages []page
+	// lean is set while memory is short. Flushes then come before a meter has reported minRoom times, and each costs by the meter. So
+	// a first cell may have room for a single row.
+	lean bool
 }
 
-// nextPages returns pages that are not open, with room for what the average meter of each has needed.
-func (s *cells) nextPages() []page {
-	next := make([]page, len(s.pages))
-	for i, p := range s.pages {
+// leastRoom returns how many rows, or words, a first cell has room for at least.
+func (s *cells) leastRoom() uint32 {
+	if s.lean {
+		return 1
+	}
+	return minRoom
+}
+
+// follow makes pages that are not open, with room for what the average meter of each has needed in some earlier ones.
+func (s *cells) follow(earlier []page) {
+	s.pages = make([]page, len(earlier))
+	for i, p := range earlier {
 		if p.words > 0 {
-			next[i].room = min(max((p.words+pageMeters*3/4)/pageMeters, minRoom), maxRoom)
+			s.pages[i].room = min(max((p.words+pageMeters*3/4)/pageMeters, s.leastRoom()), maxRoom)
 		}
 	}
-	return next
 }
 
 // first returns a meter's first cell, if its page is open.
@@ -109,7 +119,7 @@ func (s *cells) open(meter uint32, rowWords int) (cell, error) {
 	s.pages = append(s.pages, make([]page, max(int(meter/pageMeters)+1-len(s.pages), 0))...)
 	p := &s.pages[meter/pageMeters]
 	if p.room == 0 {
-		p.room = uint32(minRoom * rowWords)
+		p.room = s.leastRoom() * uint32(rowWords)
 	}
 	words, _, err := s.words.Take(pageMeters * int(1+p.room))
 	if err != nil {

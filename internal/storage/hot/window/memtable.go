@@ -49,6 +49,7 @@ type memtable struct {
 
 func newMemtable(cfg *Config, t *table) *memtable {
 	m := &memtable{cfg: cfg, table: t, plain: map[point.FieldSet]int{}, busy: map[uint32]*series{}}
+	m.lean = cfg.Shared.short(nearlyFull)
 	m.oldest.Store(math.MaxInt64)
 	m.last.Store(-1)
 	t.Retain()
@@ -64,7 +65,7 @@ func newMemtable(cfg *Config, t *table) *memtable {
 func (m *memtable) successor(t *table) *memtable {
 	next := newMemtable(m.cfg, t)
 	if t == m.table {
-		next.pages = m.nextPages()
+		next.follow(m.pages)
 	}
 	return next
 }

@@ -209,6 +209,7 @@ func runModel(t *testing.T, seed uint64) {
 		r.cfg.FS = r.fs.OS // only reads of such files are begun ahead
 	}
 	r.cacheUpTo([]int64{1 << 30, 0, 1 << 30, 20 << 10, 1 << 30}[seed%5])
+	r.cfg.Shared.LimitMemory(int64(seed % 4 / 3)) // A quarter are short of memory.
 	r.reopen()
 	var frozen *Flush
 	for second := range int64(70) {
