@@ -169,7 +169,11 @@ func (a *applier) number(s *sheet.Sheet, t *table) (taken int, err error) {
 	}
 	a.oldest = max(a.oldest, floor)
 	if !known {
-		if err = t.Resolve(a.pts.Meters(s), numbers); err == nil {
+		ids := a.pts.Meters(s)
+		t.naming.Lock()
+		err = t.Resolve(ids, numbers)
+		t.naming.Unlock()
+		if err == nil {
 			t.bind(numbers, theirs, s.Identity)
 		}
 	}

@@ -86,6 +86,10 @@ func (t *table) bind(own, theirs []uint32, identity uint64) {
 // Number implements sheet.Table.
 func (w *Window) Number(pts *batch.Points, numbers []uint32) (identity uint64) {
 	w.withTable(func(t *table) {
+		if !t.naming.TryRLock() {
+			return // Apply is adding meters, and the numbers only save time.
+		}
+		defer t.naming.RUnlock()
 		if !t.Growing() { // Apply would look for each new meter again
 			t.Number(pts, numbers)
 			identity = t.identity
@@ -99,7 +103,7 @@ func (w *Window) withTable(read func(*table)) {
 	if w.loaded.Load() {
 		v := w.acquire()
 		defer v.Release()
-		w.readLocked(func() { read(v.live().table) })
+		read(v.live().table)
 	}
 }
 
@@ -109,6 +113,8 @@ func (w *Window) Strangers(call *sheet.Call) (places []int) {
 	for n := range call.Sheets {
 		s := &call.Sheets[n]
 		w.withTable(func(t *table) {
+			t.naming.RLock()
+			defer t.naming.RUnlock()
 			numbers := buffer[:s.To-s.From]
 			t.Number(call.MetersOf(s), numbers)
 			for i, number := range numbers {

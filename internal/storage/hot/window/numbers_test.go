@@ -125,3 +125,15 @@ func TestPointsAreNumberedWhileOthersAreAppliedAndTheTableIsThinned(t *testing.T
 	}
 	r.verify(m, everything, 1e10)
 }
+
+func TestACallIsNumberedWhileApplyHoldsTheWindow(t *testing.T) {
+	r := newRig(t, time.Minute)
+	r.require(point.Stored, reports(0, 0, 10))
+	r.require(point.Stored, reports(1, 0, 10))
+	r.window.lock.Lock()
+	defer r.window.lock.Unlock()
+	numbers := make([]uint32, 10)
+	if r.window.Number(batchOf(reports(2, 0, 10)), numbers) == 0 || numbers[9] != 9 {
+		t.Errorf("the numbers are %v", numbers)
+	}
+}

@@ -2,6 +2,7 @@ package window
 
 import (
 	"math"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
@@ -11,6 +12,9 @@ import (
 type table struct {
 	held.Count
 	*meters.Table
+	// naming guards the ids and the index, beside Window.lock: whoever changes them holds both. So a leader can number a call, on the task
+	// that reads its connection, without waiting for Apply.
+	naming   sync.RWMutex
 	identity uint64 // of its numbers, for sheets; never 0
 	foreign  translation
 	// cohorts names the files of each of the table's first lists. Only a flush uses it.

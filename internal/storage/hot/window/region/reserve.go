@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // ChunkBytes is the size of a chunk, which is that of a huge page.
@@ -52,8 +54,8 @@ func Reserve(bytes, ceiling int64) (lacked bool, err error) {
 	s.coming++
 	s.Unlock()
 	chunk, err := mapFresh()
-	for at := 0; at < len(chunk); at += syscall.Getpagesize() {
-		chunk[at] = 0
+	if err == nil {
+		touch(chunk)
 	}
 	s.Lock()
 	defer s.Unlock()
@@ -62,6 +64,16 @@ func Reserve(bytes, ceiling int64) (lacked bool, err error) {
 		s.zeroed = append(s.zeroed, chunk)
 	}
 	return true, err
+}
+
+// touch has the kernel give a chunk its memory. Other tasks run during a system call, and would not during a page fault.
+func touch(chunk []byte) {
+	if unix.Madvise(chunk, unix.MADV_POPULATE_WRITE) == nil {
+		return
+	}
+	for at := 0; at < len(chunk); at += syscall.Getpagesize() { // Linux before 5.14
+		chunk[at] = 0
+	}
 }
 
 // Held returns the bytes of all the chunks, whether they are used or in reserve.
