@@ -20,16 +20,16 @@ const (
 	saturatedBusy = 0.9
 	// Meters cost about double the first time that a group sees them, so a front that narrows keeps narrowingMargin in hand.
 	narrowingMargin = 1.25
-	// While all groups take points, nothing shows how much of the cost is for messages. So the step to the widest front that shares
-	// no store needs only firstStepMargin, with which the leaders would stay under hardBusy even if none were.
-	firstStepMargin = 0.8
+	// With safeMargin the leaders would stay under hardBusy, even if all their cost grew with the points. No step goes further.
+	safeMargin = 0.8
 	// The same marks for a store's table of meters. One that has not grown by tableGrowth since the front last changed
 	// is full of meters that have left.
 	easyTable, hardTable, tableGrowth = 0.4, 0.6, 0.05
 	// Flushes and seals come minutes apart, so their time is averaged over choresMemory. Stolen time is over stolenMemory.
 	choresMemory, stolenMemory = 2 * time.Minute, 20 * time.Second
 	// What leaders can bear rises by learningRate of the difference at each measurement, so that one high figure counts for little.
-	learningRate = 0.05
+	// It does so only while their work is within steadyWithin of the usual.
+	learningRate, steadyWithin = 0.05, 0.15
 	// settleFor is how long the extra cost of the meters that a change of width has moved shows in the averages.
 	settleFor = frontGap + period + 2*cpuMemory
 	// A front narrows once it has been too wide for firstPatience, or after a widening for two thirds of the late window. If it has to
@@ -85,14 +85,15 @@ type frontMemory struct {
 	changed, narrowed time.Duration
 	// bearable is the points a second that keep a group's leader easyBusy, or 0 until that is measured.
 	bearable  float64
+	usualWork float64 // a slower average of the leaders' work
 	saturated bool
 	fanOut    fanOut
 	regional  spell // how long hardly any request has been scattered
-	// These are of a store in reserve, of the leaders now, and of the leaders before the width last changed.
-	idle, latest, former gauging
-	roomy                spell         // how long a narrower front would have done
-	peak                 float64       // the highest load in that time
-	patience             time.Duration // how long that must last
+	// These are of a store in reserve, and of the leaders: now, before the width last changed, and under the lightest load since.
+	idle, latest, former, lightest gauging
+	roomy                          spell         // how long a narrower front would have done
+	peak                           float64       // the highest load in that time
+	patience                       time.Duration // how long that must last
 }
 
 // watchFront follows the front's groups and width, and measures what its leaders can bear.
@@ -132,7 +133,7 @@ func (f *frontMemory) noteWidth(now time.Duration, width int, narrow bool, view 
 	if f.width, f.narrow = width, narrow; width == before.width || before.width <= 1 || !narrow && !before.narrow {
 		return
 	}
-	f.changed, f.roomy, f.former = now, spell{}, f.latest
+	f.changed, f.roomy, f.former, f.lightest = now, spell{}, f.latest, gauging{}
 	switch {
 	case width < before.width:
 		f.narrowed = now
@@ -151,6 +152,9 @@ type gauging struct{ work, busy float64 }
 // the line through a lower one promises no more than there is.
 func (g gauging) bearable(others ...gauging) float64 {
 	const farOff, leastSlope, noise = 1.4, 0.25, 0.03
+	if g.work <= 0 || g.busy <= 0 {
+		return 0
+	}
 	slope := g.busy / g.work
 	for _, other := range others {
 		// One that was busier with less work had other things to do, such as reads.
@@ -211,20 +215,25 @@ func (p *Planner) measureLeaders(view *cluster.View, groups map[timeline.GroupID
 	if f.saturated = survey.latest > saturatedBusy; !found {
 		return
 	}
-	measured := survey.store.bearable(f.idle, f.former)
-	if survey.task.busy > 0 && survey.task.work > 0 {
-		measured = min(measured, survey.task.bearable())
+	measured := survey.store.bearable(f.idle, f.former, f.lightest)
+	if most := survey.task.bearable(); most > 0 {
+		measured = min(measured, most)
 	}
+	// The averages of work and of time do not move quite together.
+	f.usualWork += (survey.store.work - f.usualWork) * learningRate
+	steady := math.Abs(survey.store.work-f.usualWork) < steadyWithin*f.usualWork
 	urgent := f.saturated || p.disturbances.refusing()
 	settled := p.now-max(f.changed, p.traffic.first) >= settleFor
 	switch {
 	case !urgent && p.secondsKnown() < periodSeconds:
 	case f.bearable == 0 || max(survey.store.busy, survey.task.busy) >= easyBusy && (settled || urgent):
 		f.bearable = measured
-	case measured > f.bearable && (settled || f.changed == 0): // A lower figure means little while the leaders are this idle.
+	case measured > f.bearable && steady && (settled || f.changed == 0): // A lower figure means little while the leaders are this idle.
 		f.bearable += (measured - f.bearable) * learningRate
 	}
-	f.latest = survey.store
+	if f.latest = survey.store; settled && steady && (f.lightest.work == 0 || f.latest.work < f.lightest.work) {
+		f.lightest = f.latest
+	}
 }
 
 // watchRoom notes whether a narrower front would do for a layout's load, and whether requests would gain by it.
@@ -240,11 +249,11 @@ func (p *Planner) watchRoom(l *layout) {
 }
 
 // groupsFor returns how many groups that share no store would carry a load with ease.
-func (f *frontMemory) groupsFor(load float64) int {
-	if f.bearable == 0 {
+func groupsFor(load, bearable float64) int {
+	if bearable <= 0 {
 		return math.MaxInt32
 	}
-	return int(math.Ceil(min(load/f.bearable, math.MaxInt32)))
+	return int(math.Ceil(min(load/bearable, math.MaxInt32)))
 }
 
 // narrowestFor returns the width to which the front could narrow under a load, with today's meters.
@@ -255,11 +264,16 @@ func (l *layout) narrowestFor(load float64) int {
 	}
 	forMeters := int(math.Ceil(float64(l.width()) * fullest / easyTable))
 	f := &l.planner.front
-	forLoad := f.groupsFor(narrowingMargin * load)
-	if !f.narrow && f.groupsFor(firstStepMargin*load) <= l.bounds.most {
+	forLoad := groupsFor(narrowingMargin*load, f.bearable)
+	safe := groupsFor(safeMargin*load, min(f.bearable, f.latest.bearable()))
+	// Only a change of width or load shows how much of the cost is for messages, so a first step is taken on trial.
+	switch {
+	case !f.narrow:
 		forLoad = min(forLoad, l.bounds.most)
+	case f.changed == 0 && f.width == l.bounds.first():
+		forLoad = min(forLoad, f.width/2)
 	}
-	return max(l.bounds.least, forMeters, forLoad)
+	return max(l.bounds.least, forMeters, forLoad, safe)
 }
 
 // shortage returns the width that a narrow front must grow to, and why. It is 0 if the present width will do.
@@ -275,7 +289,7 @@ func (l *layout) shortage(width int) (wanted int, cause string) {
 		load = l.recent.mean(0, max(1, l.planner.secondsKnown())) // A fault's backlog comes as a burst.
 	}
 	if f.bearable > 0 && load > f.bearable*float64(width)*hardBusy/easyBusy {
-		return f.groupsFor(load * float64(1+oneIf(f.saturated))), fmt.Sprintf("%.0f points/s are too many for the leaders", load)
+		return groupsFor(load*float64(1+oneIf(f.saturated)), f.bearable), fmt.Sprintf("%.0f points/s are too many for the leaders", load)
 	}
 	for _, store := range l.resources {
 		if s := peek(l.planner.nodes, store.store); s.usage.Meters > max(hardTable, s.tableMark+tableGrowth) {

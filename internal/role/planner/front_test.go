@@ -104,6 +104,19 @@ func TestTheFrontNarrowsThoughMostOfTheStoresTimeGoesToOtherThingsThanPoints(t *
 	}
 }
 
+func TestANewLeaderOfControlLearnsWhatAPointCostsAsTheLoadVaries(t *testing.T) {
+	f := lightFarm(t, 0.01)
+	f.view.Settings.MinFront = 8
+	f.run(time.Minute)
+	for _, g := range dataGroups(f.view) {
+		f.machines[g.Leader].others = 0.25 * float64(oneIf(f.view.Front()[g.ID])) // for the routers' calls
+	}
+	f.Planner, f.view.Settings.MinFront = New(), leastFront
+	f.stays(2*time.Minute, "the width", func() bool { return f.width() == 8 })
+	f.pace(f.fleet, period/2)
+	f.until(2*time.Minute, "the front narrows", func() bool { return f.width() < 8 })
+}
+
 func TestAGroupIsGivenNoMoreThanOneCoreCanApply(t *testing.T) {
 	f := lightFarm(t, 0.07)
 	for _, m := range f.machines {
