@@ -82,12 +82,12 @@ func (d *door) enter(w waiter, passed []posting, now time.Duration) []posting {
 func (d *door) try(w *waiter, passed []posting, now time.Duration) []posting {
 	hasCredit := func(p posting) bool {
 		switch {
-		case w.place.modest:
-			return p.to.bears(p.first.class, overdrawn)
+		case w.place.isModest():
+			return p.to.bears(p.first.class, w.place.overdraft())
 		case p.to.wanted[p.first.class]:
 			return p.to.bears(p.first.class, atEase) // The rest is kept for those that wait.
 		}
-		return p.to.bears(p.first.class, whole)
+		return p.to.bears(p.first.class, 1)
 	}
 	goes := hasCredit
 	if slices.ContainsFunc(w.postings, func(p posting) bool { return !hasCredit(p) && !p.to.isSilent(now) }) {
@@ -129,7 +129,7 @@ func (d *door) noteAnswer(l *lane) {
 }
 
 // look admits the held requests that now have credit, and refuses those that have waited for long enough, or do not fit in
-// memory. It reports whether any waits for a silent group.
+// memory. It reports whether live points wait mostly for silent groups.
 func (d *door) look(now time.Duration) (failover bool) {
 	var passed []posting
 	var refused []*waiter
@@ -145,7 +145,7 @@ func (d *door) look(now time.Duration) (failover bool) {
 	d.held = slices.DeleteFunc(d.held, func(w *waiter) bool {
 		passed = d.try(w, passed, now)
 		if slices.ContainsFunc(w.postings, func(p posting) bool { return p.to.isSilent(now) }) {
-			w.since, failover = now, true
+			w.since = now
 		}
 		expired := len(w.postings) > 0 && (room < 0 || now-w.since > heldFor || w.deadline-now < lastChance)
 		if expired {
@@ -156,6 +156,13 @@ func (d *door) look(now time.Duration) (failover bool) {
 		return expired || len(w.postings) == 0
 	})
 	d.countFull()
+	silent := 0
+	for _, l := range d.wanted[live] {
+		if l.isSilent(now) {
+			silent++
+		}
+	}
+	failover = silent > 0 && 2*silent >= len(d.wanted[live])
 	d.mu.Unlock()
 	send(passed)
 	for _, w := range refused {

@@ -59,25 +59,19 @@ func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), for
 	return l
 }
 
-// An extent is how much of a lane's credit some points may use, in halves of it.
-type extent int64
+// A lane is at ease while it uses less than this part of its credit.
+const atEase = 0.5
 
-const (
-	atEase    extent = 1
-	whole     extent = 2
-	overdrawn extent = 6
-)
-
-// bears reports whether the lane can take points of a class. They may overdraw the credit, so any size gets through.
+// bears reports whether the lane can take points of a class within a part of its credit. They may overdraw that, so any size gets through.
 // Live points never wait for backfill at the door. They do in the group, so backfill fills only two thirds of the credit.
-func (l *lane) bears(c class, to extent) bool {
-	limit, own := max(1, l.credit.Load()*int64(to)/int64(whole)), l.admitted[c].Load()
+func (l *lane) bears(c class, part float64) bool {
+	limit, own := max(1, int64(part*float64(l.credit.Load()))), l.admitted[c].Load()
 	switch {
 	case l.down.Load() != nil:
 		return true // and refuses them at once
 	case c == live:
 		return own < limit
-	case own >= l.ramp.points.Load()*int64(to)/int64(whole):
+	case float64(own) >= part*float64(l.ramp.points.Load()):
 		return false
 	case c == backfill:
 		return own <= limit/floorShare || own+l.admitted[live].Load() < limit*2/3

@@ -12,17 +12,23 @@ import (
 const (
 	// typicalHandicap is that of a sender with the typical use. One that uses half of that passes every such write that still waits.
 	typicalHandicap = 2 * queuedFor
-	// A sender that uses less than one part in modestShare of the typical does not cause the overload.
-	modestShare = 4
+	// A sender that uses less than one part in modestShare of the typical does not cause the overload, and may overdraw a credit
+	// by up to mostOverdraft times.
+	modestShare, mostOverdraft = 4, 1.5
 	// fairnessFade is what is left, after a beat, of a write's weight in what is typical. That halves in about a second.
 	fairnessFade = 0.97
 )
 
 // A place orders the writes that wait.
 type place struct {
-	at     time.Duration // the earliest goes first
-	modest bool
+	at  time.Duration // the earliest goes first
+	use float64       // its sender's, as a multiple of the typical
 }
+
+func (p place) isModest() bool { return modestShare*p.use < 1 }
+
+// overdraft returns the multiple of a credit that a modest write may use. It is most for the least, so many cannot use it up.
+func (p place) overdraft() float64 { return 1 + mostOverdraft*(1-modestShare*p.use) }
 
 // fairness knows what is typical of one class's recent writes. Each counts by its cost.
 type fairness struct {
@@ -38,7 +44,7 @@ func (f *fairness) place(since time.Duration, cost int64, used float64) place {
 	use := used + min(own, f.costs/f.weight)
 	f.uses += own * use
 	ratio := min(use*f.weight/f.uses, 1000)
-	return place{since + time.Duration(ratio*float64(typicalHandicap)), modestShare*ratio < 1}
+	return place{since + time.Duration(ratio*float64(typicalHandicap)), ratio}
 }
 
 func (f *fairness) fade() {

@@ -120,7 +120,7 @@ func (q *queue) staffLocked() {
 // isReadyLocked reports whether a class's first write may be parsed. A modest one does not wait for the groups.
 func (q *queue) isReadyLocked(c *crew, of class) bool {
 	waiting, r := c.waiting[of], q.router
-	return len(waiting) > 0 && r.points.fits(of) && (waiting[0].place.modest || !r.door.mostFull(of))
+	return len(waiting) > 0 && r.points.fits(of) && (waiting[0].place.isModest() || !r.door.mostFull(of))
 }
 
 func (q *queue) work(c *crew) {
@@ -260,7 +260,7 @@ func (q *queue) sweep(now time.Duration, failover bool) {
 	}
 	q.evicted, refused = takeOut(q.evicted, refused, func(w *Write) bool { return now-w.arrived > queuedFor })
 	for _, w := range refused {
-		w.Sender.charge(w.class, -w.charged/4, now) // which is about what is left of the charge
+		w.Sender.charge(w.class, -int64(float64(w.charged)*keptAfter(now-w.arrived)), now)
 	}
 	q.staffLocked()
 	q.mu.Unlock()

@@ -52,6 +52,9 @@ type Sender struct {
 
 const useHalfLife = time.Second / 2
 
+// keptAfter returns the part of a use that still counts after some time.
+func keptAfter(age time.Duration) float64 { return math.Exp2(-float64(age) / float64(useHalfLife)) }
+
 // idleFor returns how long ago the sender got its last answer, or a negative time if it has had none.
 func (s *Sender) idleFor(now time.Duration) time.Duration {
 	if last := s.answeredAt.Load(); last != 0 {
@@ -63,7 +66,7 @@ func (s *Sender) idleFor(now time.Duration) time.Duration {
 // charge adds to the sender's use, and returns what that was before.
 func (s *Sender) charge(c class, cost int64, now time.Duration) (before float64) {
 	if s.used != [classes]float64{} {
-		kept := math.Exp2(float64(s.usedAt-now) / float64(useHalfLife))
+		kept := keptAfter(now - s.usedAt)
 		for i := range s.used {
 			s.used[i] *= kept
 		}
