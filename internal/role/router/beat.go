@@ -92,8 +92,9 @@ func (r *Router) sweep() (waiting int) {
 	for _, memory := range [...]*stock{&r.queue.usual.bodies, &r.queue.large.bodies, &r.points, &r.unsure} {
 		memory.settle()
 	}
-	silent := r.door.look(now)
-	r.queue.sweep(now, silent && r.door.mostFull(live))
+	r.door.findLaggards(*r.lanes.Load(), now)
+	failover := r.door.look(now)
+	r.queue.sweep(now, failover && r.door.mostFull(live))
 	for _, l := range *r.lanes.Load() {
 		if l.sweep(now); l.waiting(beat) {
 			waiting++

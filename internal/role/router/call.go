@@ -159,7 +159,7 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	if failed == nil {
 		l.pace = max(answer.Pace, 1)
 		l.setCredit(answer.Credit)
-		l.ramp.climb(c.points[backfill]+c.points[late], answer.Credit, now-c.start, now)
+		l.ramp.climb(c, l.credit.Load(), now)
 	}
 	if code != rpc.Unavailable {
 		l.answeredAt = now

@@ -12,12 +12,19 @@ import (
 
 // A sender repeats its whole batch if any part is refused. If each full group chose for itself, they would all work on different
 // requests, and few would be stored whole. So a request takes the credit of all its groups at one moment, or waits at the door.
-// Only its points for groups that are at ease go ahead, since a full group must hold up no other. What has passed the door is
-// never refused for overload. See journal/door.md.
+// What has passed the door is never refused for overload.
+//
+// But one group's trouble must hold up no other. So points for groups that are at ease go ahead, and the others wait neither for a
+// group that is silent, nor for a few that are always full. See journal/door.md.
 
 const (
 	// From its arrival, a write waits to be parsed for queuedFor, and for credit for heldFor. That leaves time to store it within 1.5 s.
 	queuedFor, heldFor = 850 * time.Millisecond, 1100 * time.Millisecond
+	// Once the rest of a request has gone ahead, its points for laggards wait only for laggardsHeldFor. Its sender may have
+	// no other connection for the next one.
+	laggardsHeldFor = 200 * time.Millisecond
+	// A lane lags once it has lacked credit in lagFrom of about the last lagMemory beats, and until that falls to lagUntil.
+	lagFrom, lagUntil, lagMemory = 0.7, 0.3, 20
 	// A group that has left its calls unanswered for silence is probably choosing a leader. Waits for it do not count, but a write is
 	// parsed within longestQueued, and its points are sent at least lastChance before its deadline.
 	silence, longestQueued, lastChance = 500 * time.Millisecond, 3 * time.Second, 200 * time.Millisecond
@@ -33,10 +40,11 @@ type door struct {
 	router *Router
 	full   [classes]atomic.Int64 // the lengths of wanted
 
-	mu      sync.Mutex
-	held    []*waiter        // by place
-	wanted  [classes][]*lane // those that they wait for
-	looking bool             // a task is about to look through them
+	mu       sync.Mutex
+	held     []*waiter        // by place
+	wanted   [classes][]*lane // those that they wait for
+	laggards [classes]int     // how many lanes lag
+	looking  bool             // a task is about to look through them
 }
 
 // A posting is a sealed chain, and the lane that it is for.
@@ -51,6 +59,55 @@ type waiter struct {
 	place    place
 	since    time.Duration // when its wait began to count
 	deadline time.Duration // the request's
+	splitAt  time.Duration // when its first postings went ahead, if split is set
+	split    bool
+}
+
+// A demand is what the door knows of one class's need for a lane's credit.
+type demand struct {
+	wanted bool    // requests wait for it
+	lack   float64 // the part of the last beats in which there was none
+	lags   bool
+}
+
+// A company is the postings of a request that wait for each other.
+type company uint8
+
+const (
+	usual   company = iota
+	laggard         // for the groups that lag, while those are few
+	silent          // each goes by itself
+	companies
+)
+
+func (d *door) companyOf(p posting, now time.Duration) company {
+	switch c := p.first.class; {
+	case p.to.isSilent(now):
+		return silent
+	case p.to.demands[c].lags && 2*d.laggards[c] < len(d.router.layout.Load().serving):
+		return laggard
+	}
+	return usual
+}
+
+// findLaggards is called once in each beat.
+func (d *door) findLaggards(lanes []*lane, now time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.laggards = [classes]int{}
+	for _, l := range lanes {
+		for c := range classes {
+			demand := &l.demands[c]
+			demand.lack -= demand.lack / lagMemory
+			if demand.wanted && !l.bears(c, 1) && !l.isSilent(now) {
+				demand.lack += 1.0 / lagMemory
+			}
+			demand.lags = demand.lack > lagFrom || demand.lags && demand.lack > lagUntil
+			if demand.lags {
+				d.laggards[c]++
+			}
+		}
+	}
 }
 
 // mostFull reports whether requests of a class wait for most of the groups.
@@ -80,31 +137,60 @@ func (d *door) enter(w waiter, passed []posting, now time.Duration) []posting {
 
 // try moves the postings that may go from a waiter to passed, and takes their credit.
 func (d *door) try(w *waiter, passed []posting, now time.Duration) []posting {
-	hasCredit := func(p posting) bool {
-		switch {
-		case w.place.isModest():
-			return p.to.bears(p.first.class, w.place.overdraft())
-		case p.to.wanted[p.first.class]:
-			return p.to.bears(p.first.class, atEase) // The rest is kept for those that wait.
+	var blocked [companies]bool
+	for _, p := range w.postings {
+		if !w.hasCredit(p) {
+			blocked[d.companyOf(p, now)] = true
 		}
-		return p.to.bears(p.first.class, 1)
-	}
-	goes := hasCredit
-	if slices.ContainsFunc(w.postings, func(p posting) bool { return !hasCredit(p) && !p.to.isSilent(now) }) {
-		goes = func(p posting) bool { return p.to.bears(p.first.class, atEase) }
 	}
 	before := len(passed)
-	w.postings, passed = takeOut(w.postings, passed, goes)
+	w.postings, passed = takeOut(w.postings, passed, func(p posting) bool {
+		if blocked == [companies]bool{} {
+			return true
+		}
+		if company := d.companyOf(p, now); blocked[company] && company != silent {
+			return p.to.bears(p.first.class, atEase)
+		}
+		return w.hasCredit(p)
+	})
+	if len(passed) > before && !w.split {
+		w.split, w.splitAt = true, now
+	}
 	for _, p := range passed[before:] {
 		p.to.take(p.first)
 	}
 	for _, p := range w.postings {
-		if c := p.first.class; !p.to.wanted[c] {
-			p.to.wanted[c] = true
+		if c := p.first.class; !p.to.demands[c].wanted {
+			p.to.demands[c].wanted = true
 			d.wanted[c] = append(d.wanted[c], p.to)
 		}
 	}
 	return passed
+}
+
+func (w *waiter) hasCredit(p posting) bool {
+	switch c := p.first.class; {
+	case w.place.isModest():
+		return p.to.bears(c, w.place.overdraft())
+	case p.to.demands[c].wanted:
+		return p.to.bears(c, atEase) // The rest is kept for those that wait.
+	default:
+		return p.to.bears(c, 1)
+	}
+}
+
+// hasExpired reports whether a waiter has waited for long enough.
+func (d *door) hasExpired(w *waiter, now time.Duration) bool {
+	onlyLaggards := true
+	for _, p := range w.postings {
+		company := d.companyOf(p, now)
+		if company == silent {
+			w.since, w.split = now, false
+		}
+		onlyLaggards = onlyLaggards && company == laggard
+	}
+	holdsUpSender := onlyLaggards && w.split && now-w.splitAt > laggardsHeldFor
+	return holdsUpSender || now-w.since > heldFor || w.deadline-now < lastChance
 }
 
 // countFull publishes how many lanes are wanted.
@@ -118,7 +204,7 @@ func (d *door) countFull() {
 func (d *door) noteAnswer(l *lane) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.looking || l.wanted == [classes]bool{} {
+	if d.looking || !slices.ContainsFunc(l.demands[:], func(d demand) bool { return d.wanted }) {
 		return
 	}
 	d.looking = true
@@ -137,17 +223,14 @@ func (d *door) look(now time.Duration) (failover bool) {
 	d.looking = false
 	for c, lanes := range d.wanted {
 		for _, l := range lanes {
-			l.wanted[c] = false
+			l.demands[c].wanted = false
 		}
 		d.wanted[c] = lanes[:0]
 	}
 	room := d.router.points.most.Load() / 3
 	d.held = slices.DeleteFunc(d.held, func(w *waiter) bool {
 		passed = d.try(w, passed, now)
-		if slices.ContainsFunc(w.postings, func(p posting) bool { return p.to.isSilent(now) }) {
-			w.since = now
-		}
-		expired := len(w.postings) > 0 && (room < 0 || now-w.since > heldFor || w.deadline-now < lastChance)
+		expired := len(w.postings) > 0 && (room < 0 || d.hasExpired(w, now))
 		if expired {
 			refused = append(refused, w)
 		} else {
@@ -156,19 +239,23 @@ func (d *door) look(now time.Duration) (failover bool) {
 		return expired || len(w.postings) == 0
 	})
 	d.countFull()
-	silent := 0
-	for _, l := range d.wanted[live] {
-		if l.isSilent(now) {
-			silent++
-		}
-	}
-	failover = silent > 0 && 2*silent >= len(d.wanted[live])
+	failover = d.waitsMostlyForSilent(now)
 	d.mu.Unlock()
 	send(passed)
 	for _, w := range refused {
 		w.refuse(now)
 	}
 	return failover
+}
+
+func (d *door) waitsMostlyForSilent(now time.Duration) bool {
+	count := 0
+	for _, l := range d.wanted[live] {
+		if l.isSilent(now) {
+			count++
+		}
+	}
+	return count > 0 && 2*count >= len(d.wanted[live])
 }
 
 func (w *waiter) memory() (bytes int64) {

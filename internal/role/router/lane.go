@@ -33,8 +33,8 @@ type lane struct {
 	ramp ramp
 	// awaitedFrom is since when the lane has had calls and no answer. It is the highest time while it has no calls.
 	awaitedFrom atomic.Int64
-	// wanted says that requests wait at the door for the lane's credit. The door's lock guards it.
-	wanted [classes]bool
+	// The door's lock guards demands.
+	demands [classes]demand
 
 	mu         sync.Mutex // taken before a request's
 	parcels    []*parcel  // that wait to be sent

@@ -155,3 +155,40 @@ func TestAnElectionUnderLoadRefusesNothing(t *testing.T) {
 		})
 	}
 }
+
+// The senders have few connections, and the healthy groups use most of their credit, as those of a busy store do.
+func TestALaggardHoldsUpNeitherTheOtherGroupsNorTheirSenders(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const groups, perSecond, connections, warmUp, seconds = 12, 200, 120, 4, 4
+		const callTime = 120 * time.Millisecond
+		c := r.newCrowd(1, groups)
+		r.Router = c.routers[0]
+		var laggardFree time.Duration
+		stored := map[timeline.GroupID]int{}
+		r.cluster.Before = func(g timeline.GroupID, points int, _ time.Duration) error {
+			rate := perSecond * 5
+			if g == 1 {
+				rate /= 3
+				laggardFree = max(laggardFree, r.Elapsed()) + time.Second*time.Duration(points)/time.Duration(rate)
+				r.Sleep(laggardFree - r.Elapsed())
+			} else {
+				r.Sleep(callTime)
+			}
+			r.cluster.Credit = rate * 150 / 1000
+			stored[g] += points
+			return nil
+		}
+		p := &pool{limit: connections}
+		for i := range perSecond * (warmUp + seconds) {
+			if i == perSecond*warmUp {
+				clear(stored)
+			}
+			r.Go(func() { p.write(r, string(c.scattered(5*groups))) })
+			r.Sleep(time.Second / perSecond)
+		}
+		if all := perSecond * 5 * seconds; stored[2] < all*9/10 || stored[1] < all/3*9/10 {
+			t.Errorf("of %d points for each group, these were stored: %v", all, stored)
+		}
+		r.Sleep(10 * time.Second)
+	})
+}

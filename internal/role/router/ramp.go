@@ -5,42 +5,56 @@ import (
 	"time"
 )
 
-// Credit is earned on the points that came before, and old ones can cost many times as much. If a backlog got all of it at once,
-// live points would wait behind seconds of work. So old points start with little, which doubles in each round of calls. Once
-// they lengthen the calls it grows slowly, which gives the leader's credit time to follow.
+// Credit is earned on the points that came before, and old ones can cost many times as much. A group serves its calls in order, so
+// live points wait behind all the old ones that have passed the door. So old points start with little, which doubles in each round
+// of calls until they lengthen the calls. Beside many live points it then shrinks again, down to their floor. Otherwise it grows
+// slowly, which gives the leader's credit time to follow.
 
 const (
 	// A ramp starts at rampFoot points, and again after rampLasts with none.
 	rampFoot, rampLasts = 2048, 2 * time.Second
-	// After a call that took rampSlack longer than the first, it grows by one part in slowRise in each round.
-	rampSlack, slowRise = 40 * time.Millisecond, 16
+	// A call is slow if it took rampSlack longer than the quickest since then.
+	rampSlack = 40 * time.Millisecond
+	// In each round of slow calls, a ramp grows by one part in slowRise, or shrinks by one in fall.
+	slowRise, fall = 16, 4
+	// Live points are many if they are one in manyLive.
+	manyLive = 16
 )
 
 // A ramp bounds the old points that a lane admits. The lane's lock guards all but points.
 type ramp struct {
 	points    atomic.Int64
-	firstTook time.Duration
+	quickest  time.Duration // 0 at the foot
 	usedAt    time.Duration
+	live, old int // fading counts of the answered points
 }
 
-// climb counts the old points of an answered call.
-func (r *ramp) climb(answered, credit int, took, now time.Duration) {
-	if answered == 0 {
+// climb counts an answered call.
+func (r *ramp) climb(c *call, credit int64, now time.Duration) {
+	old, took := c.points[backfill]+c.points[late], max(now-c.start, 1)
+	r.live += c.points[live] - r.live/8
+	r.old += old - r.old/8
+	if old == 0 {
 		return
 	}
+	if r.quickest == 0 || took < r.quickest {
+		r.quickest = took
+	}
 	points := r.points.Load()
-	if points == rampFoot {
-		r.firstTook = took
+	switch {
+	case took <= r.quickest+rampSlack:
+	case manyLive*r.live >= r.old && points > credit/floorShare:
+		old = -old / fall
+	default:
+		old = old/slowRise + 1
 	}
-	if took > r.firstTook+rampSlack {
-		answered = answered/slowRise + 1
-	}
-	r.points.Store(min(points+int64(answered), max(rampFoot+1, int64(credit))))
+	r.points.Store(max(1, min(points+int64(old), max(credit, rampFoot))))
 	r.usedAt = now
 }
 
 func (r *ramp) age(now time.Duration) {
 	if now-r.usedAt > rampLasts {
 		r.points.Store(rampFoot)
+		r.quickest = 0
 	}
 }
