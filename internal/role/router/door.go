@@ -189,7 +189,7 @@ func (d *door) hasExpired(w *waiter, now time.Duration) bool {
 		}
 		onlyLaggards = onlyLaggards && company == laggard
 	}
-	holdsUpSender := onlyLaggards && w.split && now-w.splitAt > laggardsHeldFor
+	holdsUpSender := onlyLaggards && w.split && !w.place.isModest() && now-w.splitAt > laggardsHeldFor
 	return holdsUpSender || now-w.since > heldFor || w.deadline-now < lastChance
 }
 

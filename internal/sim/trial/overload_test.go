@@ -7,7 +7,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/router"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
@@ -34,7 +33,7 @@ func (b *busySite) keepWritingModestly() (longest func() time.Duration) {
 				h.spawn(func() {
 					began := b.Elapsed()
 					if result := h.router.WriteFrom(sender, body, time.Millisecond); len(result.Refused) > 0 {
-						slowest = sched.Forever
+						b.Fail(fmt.Errorf("a modest write was refused after %v: %s", b.Elapsed()-began, result.Refused[0].Detail))
 					}
 					slowest = max(slowest, b.Elapsed()-began)
 				})
@@ -45,6 +44,7 @@ func (b *busySite) keepWritingModestly() (longest func() time.Duration) {
 }
 
 // The capacity is what the stores would take if each point cost what it did before the surge. That is right only to a few percent.
+// A request of these weighty points can take a group 60 ms, and a modest write may find two from each router before it.
 func TestGoodputHoldsThroughAnOverload(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(breadth.Of(2, 12)); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -59,7 +59,7 @@ func TestGoodputHoldsThroughAnOverload(t *testing.T) {
 				surge := b.pass("surge", 6)
 				capacity, slowest := calm.goodput()/calm.busy(b.with(cluster.Store)...), modest()
 				t.Logf("a surge of %v: capacity %.0f, share %.2f, modest %v\n%v%v", b.surge, capacity, surge.goodput()/capacity, slowest, calm, surge)
-				if surge.goodput() < 0.9*capacity || slowest > 750*time.Millisecond || surge.elections > 0 {
+				if surge.goodput() < 0.9*capacity || slowest > time.Second || surge.elections > 0 {
 					t.Errorf("of a capacity of %.0f points/s, %.0f were stored, with %d elections, and a modest write took %v", capacity, surge.goodput(), surge.elections, slowest)
 				}
 			})
