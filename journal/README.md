@@ -142,6 +142,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [packed-ids](packed-ids.md) | How few bytes can a scattered id take in the log? |
 | [router-batching](router-batching.md) | When does a router call, wait or refuse? |
 | [beat](beat.md) | How do small requests become cheap, and how much may a router have in flight? |
+| [pools](pools.md) | How does a router tell senders that wait for their answers from a proxy's? |
+| [door](door.md) | Where is a write admitted or refused, and how much may be in flight? |
 | [write-path](write-path.md) | What stalled live writes, how do nodes send fewer messages, and what defends each mechanism? |
 | [saturated-router](saturated-router.md) | What should a router do when refusing a body costs as much as storing it? |
 | [real-machines](real-machines.md) | What did separate machines show, that one machine had not? |
