@@ -113,9 +113,9 @@ func (c *checker) owedByRouter(read *record.Read) []*point {
 	return c.pointsOf(read.Asked.Prefix, max(read.From, read.RetainedFrom), read.To)
 }
 
-// earliest returns the time before which an answer may have no point.
+// earliest returns the time before which an answer may have no point. A restore lengthens a cold retention that is as short as a run's.
 func (c *checker) earliest(read *record.Read) int64 {
-	if c.lengthenedBefore(read.End) {
+	if c.lengthenedBefore(read.End) || read.URL == record.Restored {
 		return read.From
 	}
 	return max(read.From, read.RetainedFrom)
