@@ -68,6 +68,7 @@ These runs have 9 generators, and pooled, shuffled collectors. Each had other ho
 | `295f7c74`: the door; routers keep the beat | The same | 30 s; then 0.3 to 1.0 | 1,430; 2,700 | Leads went to stores whose seals counted as spare time. A page that was late was asked for again, nine times over |
 | The same | Default windows, 20 queries a second | **The heatwave's 4.0,** with stores 50% busy. Half of the writes took 166 ms, and 99% from 290 to 1,120 in each window | 850; 1,050 | 34 changes of leader, each after a burst of under a second |
 | `5b8c8cdf`: credit for each router | Default windows, 500 queries | 4.0 until a trace was taken of all stores; then 1.3 to 2.8 for good | 1,200; 2,800 | Repeated pages, questions about leaders, and one host that lost 70% of its time |
+| `bd67e8d2`: pages wait; members hold questions; an heir must be idle | The same, with a killed store and two hogged ones | **4.0 throughout,** but for 20 s at 2.4, after which it caught up at 5.4. It was stopped before its audit | 1,130; 1,290 | A leader on a host that lost 68% had no heir with time, and the other 29 groups waited for it at the door |
 
 The short late window costs far more than I had thought: with it a calm store sends 10 MB a second, and without it 5. Stolen time is mostly a store's own doing. It is 1% at 40% busy, and 20 to 25% at full load.
 

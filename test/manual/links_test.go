@@ -1,4 +1,4 @@
-// Package manual checks that the manual's links lead somewhere, and that the README lists every known issue.
+// Package manual checks that the manual's links lead somewhere, that its worked jobs run, and that the README lists every known issue.
 package manual
 
 import (
