@@ -212,9 +212,7 @@ func copyUpTo(out io.Writer, in io.Reader, mark []byte) (io.Reader, error) {
 
 // ask puts a question with one parameter added. If the caller gave that another value, the router refuses the pair.
 func (c *Client) ask(ctx context.Context, question string, parameters url.Values, name, value string) (io.ReadCloser, error) {
-	form := url.Values{}
-	maps.Copy(form, parameters)
-	form[name] = append(slices.Clip(form[name]), value)
+	form := withValue(parameters, name, value)
 	resp, err := c.open(ctx, request{
 		method: http.MethodPost, path: "/v1/" + question,
 		contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode()), patience: patienceFor(form.Get("timeout")),
@@ -227,6 +225,14 @@ func (c *Client) ask(ctx context.Context, question string, parameters url.Values
 		return nil, notARouter(resp.StatusCode)
 	}
 	return resp.Body, nil
+}
+
+// withValue returns a copy of some parameters that has one more.
+func withValue(parameters url.Values, name, value string) url.Values {
+	form := url.Values{}
+	maps.Copy(form, parameters)
+	form[name] = append(slices.Clip(form[name]), value)
+	return form
 }
 
 // These are a router's.

@@ -8,8 +8,8 @@ import (
 
 // Batch holds copies of runs of an answer, so that another task can use them. The zero Batch is empty.
 type Batch struct {
-	points, summaries Rows // those of all the runs, end to end
-	meters            []byte
+	points, summaries Rows   // those of all the runs, end to end
+	meters            []byte // each followed by its run's labels
 	runs              []batchRun
 	cells             int
 	// coded holds the runs that were taken from an answer as its stores sent them.
@@ -21,8 +21,8 @@ type Batch struct {
 
 // batchRun says where a run ends in its Batch, or else where some coded runs do.
 type batchRun struct {
-	raw, coded    bool
-	meterEnd, end int
+	raw, coded               bool
+	meterEnd, labelsEnd, end int
 }
 
 // Add copies a run.
@@ -47,8 +47,8 @@ func (b *Batch) Add(r *Rows) {
 		}
 		all.Counts = append(all.Counts, r.Counts...)
 	}
-	all.Times, b.meters = append(all.Times, r.Times...), append(b.meters, r.Meter...)
-	b.runs = append(b.runs, batchRun{raw: r.Raw(), meterEnd: len(b.meters), end: len(all.Times)})
+	all.Times, b.meters = append(all.Times, r.Times...), append(append(b.meters, r.Meter...), r.Labels...)
+	b.runs = append(b.runs, batchRun{raw: r.Raw(), meterEnd: len(b.meters) - len(r.Labels), labelsEnd: len(b.meters), end: len(all.Times)})
 	b.cells += cellsOf(len(r.Times), r.Meter, max(len(r.Values), len(r.Fields)), r.Raw())
 }
 
@@ -88,7 +88,8 @@ func (b *Batch) Drain() iter.Seq[*Rows] {
 				out.view(&b.summaries, summaries, run.end)
 				summaries = run.end
 			}
-			if out.Meter, meter = b.meters[meter:run.meterEnd], run.meterEnd; !yield(&out) {
+			out.Meter, out.Labels = b.meters[meter:run.meterEnd], b.meters[run.meterEnd:run.labelsEnd]
+			if meter = run.labelsEnd; !yield(&out) {
 				break
 			}
 		}

@@ -93,6 +93,8 @@ paths:
       - &explain {$ref: "#/components/parameters/explain"}
       - {name: start_meter, in: query, description: Leaves out the meters before this id, schema: {type: string}}
       - {name: end_meter, in: query, description: Leaves out the meters from this id on, schema: {type: string}}
+      - {name: field, in: query, description: Gives only these fields, explode: true, schema: {type: array, items: {type: string}}}
+      - {name: with_label, in: query, description: "With format=columns, gives each run the values of these labels", explode: true, schema: {type: array, items: {type: string}}}
     get: &readings
       tags: [router]
       summary: Every point of the chosen meters, raw where it is hot and summarised where it is cold
@@ -734,7 +736,7 @@ components:
     from: {name: from, in: query, description: "RFC 3339, or an integer with precision", schema: {type: string}, example: "2000-01-01T00:00:00Z"}
     to: {name: to, in: query, description: "RFC 3339, or an integer with precision", schema: {type: string}, example: "2100-01-01T00:00:00Z"}
     precision: {name: precision, in: query, description: "Times are integers in this unit, in and out", schema: {type: string, enum: [ns, us, ms, s]}}
-    format: {name: format, in: query, schema: {type: string, default: json, enum: [json, csv, parquet]}}
+    format: {name: format, in: query, schema: {type: string, default: json, enum: [json, csv, parquet, columns]}}
     end_mark: {name: end_mark, in: query, description: "Text to follow the answer, before a JSON answer with no rows that says whether it was whole", schema: {type: string}}
     ids: {name: ids, in: query, description: "In CSV, leave even an id that looks like a formula unguarded", schema: {type: string, enum: [exact]}}
     timeout: {name: timeout, in: query, description: "Deadline of the whole answer, at most 24h", schema: {type: string, default: 10m}}

@@ -36,7 +36,7 @@ const (
 
 // formParameters has, by path, the parameters of the reads. Each takes them in the URL or in a POST form.
 var formParameters = map[string]parameters{
-	"/v1/readings":  takes(ofEveryRead, "start_meter end_meter"),
+	"/v1/readings":  takes(ofEveryRead, "start_meter end_meter field... with_label..."),
 	"/v1/aggregate": takes(ofEveryRead, ofSteps, "field... by..."),
 	"/v1/energy":    takes(ofEveryRead, ofSteps, "field by... hold"),
 	"/v1/total":     takes(ofEveryRead, ofSteps, "field by... hold"),

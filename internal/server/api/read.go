@@ -58,7 +58,7 @@ func ReadRoutes(reader *query.Reader) []Route {
 // open answers a question, unless a parameter is bad.
 func (f *readForm) open(reader *query.Reader, ask question) (*query.Answer, error) {
 	p := ask(f)
-	if f.err != nil {
+	if f.checkColumns(&p); f.err != nil {
 		return nil, f.err
 	}
 	answer, err := reader.Run(f.ctx, p)
@@ -85,6 +85,7 @@ func writeReadError(w http.ResponseWriter, err error) { writeError(w, readStatus
 
 func askReadings(f *readForm) plan.Plan {
 	p := f.chosen(f.time("from"), f.time("to"))
+	p.Skip, p.ByMeter, p.By = f.skippedFields(), true, f.values["with_label"]
 	rest, some := query.StartingAt(p.Scan, f.text("start_meter"))
 	if end := f.text("end_meter"); end != "" && some {
 		rest, some = query.EndingAt(rest, end)
@@ -187,8 +188,8 @@ func ReplicaRoutes(
 		if err != nil {
 			form.fail(fmt.Sprintf("partition %.20q is not a number", r.PathValue("partition")))
 		}
-		if form.format == "parquet" {
-			form.fail("a store answers in JSON or CSV, and only a router in Parquet")
+		if form.format == "parquet" || form.format == "columns" {
+			form.fail("a store answers in JSON or CSV, and only a router in Parquet or columns")
 		}
 		if form.err != nil {
 			writeReadError(w, form.err)

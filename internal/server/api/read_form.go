@@ -65,14 +65,17 @@ func newReadForm(r *http.Request, fields []string) *readForm {
 	if err != nil {
 		f.fail(err.Error())
 	}
-	f.format, f.endMark = f.choice("format", "json", "csv", "parquet"), f.text("end_mark")
+	f.format, f.endMark = f.choice("format", "json", "csv", "parquet", "columns"), f.text("end_mark")
 	f.exactIDs = f.choice("ids", "text", "exact") == "exact"
 	f.explain = f.choice("explain", "false", "true") == "true"
-	if f.explain && f.format != "json" && f.endMark == "" {
+	if f.explain && f.isTable() && f.endMark == "" {
 		f.fail("explain=true needs format=json, or an end_mark after which it can be told")
 	}
 	return f
 }
+
+// isTable reports whether the format has no place for what an answer says of itself.
+func (f *readForm) isTable() bool { return f.format == "csv" || f.format == "parquet" }
 
 func (f *readForm) fail(message string) {
 	if f.err == nil {

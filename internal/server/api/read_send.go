@@ -40,6 +40,8 @@ func (f *readForm) spelling(answer *query.Answer) (format rowFormat, next func()
 	switch f.format {
 	case "csv":
 		format = &csvFormat{form: f, answer: answer}
+	case "columns":
+		format = columnsFormat{jsonFormat{form: f, answer: answer}}
 	case "parquet":
 		table := newParquetFormat(f, answer)
 		format, next = table, table.next
@@ -56,8 +58,8 @@ func (f *readForm) spelling(answer *query.Answer) (format rowFormat, next func()
 // send streams the answer to the client.
 func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	format, next := f.spelling(answer)
-	// JSON, and an answer with a mark, say themselves whether they are whole.
-	table := f.format != "json" && f.endMark == ""
+	// JSON, columns and an answer with a mark say themselves whether they are whole.
+	table := f.isTable() && f.endMark == ""
 	out := newSender(f.ctx, w)
 	defer out.release()
 	if table && f.needsLength(answer) {
@@ -69,7 +71,7 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	defer printer.close()
 	var unsent error
 	warn := func() {
-		if answer.Figures != nil && f.format != "json" && !out.begun {
+		if answer.Figures != nil && f.isTable() && !out.begun {
 			warnOfUnplaced(w.Header(), answer)
 		}
 	}
@@ -94,12 +96,12 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		return
 	}
 	warn()
-	if f.format != "json" {
+	if f.isTable() {
 		if unwarned := late.update(out.begun); table {
 			err = cmp.Or(err, unwarned)
 		}
 	}
-	if answer.IsFeed() && f.format != "json" && !out.begun {
+	if answer.IsFeed() && f.isTable() && !out.begun {
 		countRereads(w.Header(), f, answer)
 	}
 	f.spill = func(ending []byte) []byte {
