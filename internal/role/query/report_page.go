@@ -27,7 +27,7 @@ const (
 	noteOfRemainder
 	noteOfSilence
 	noteOfSamples
-	noteOfPoints
+	noteOfPartials
 )
 
 var errManyRows = rpc.Errorf(rpc.Invalid, "the answer has more rows than fit in a query's memory; choose a longer step, a shorter range or fewer meters")

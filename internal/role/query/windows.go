@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -17,13 +18,13 @@ import (
 
 // A question about a fleet mostly computes something from each meter's recent points, and keeps little of it. Sending the points to a
 // router costs more than all the rest. So in a report of windows, a store evaluates each meter that no other group had during the
-// range, and sends its samples, or only the tallies of its groups. Of any other meter it sends the points, and the router evaluates those.
+// range, and sends its samples, or only the tallies of its groups. Of any other meter it sends its part of each window, and the router joins those.
 
 const (
 	// maxWindows bounds the windows of a plan, and maxWindowPoints the points of one meter in all of them, which are held at once.
 	maxWindows, maxWindowPoints = 1 << 14, 1 << 18
 	// windowPointBytes is what each of those takes, in lists that grow by doubling.
-	windowPointBytes = 32
+	windowPointBytes = 40
 	// maxOverlap bounds how many windows may add up one point, and so the work between two pauses.
 	maxOverlap = 64
 )
@@ -125,15 +126,14 @@ func (c *sampleCell) empty() bool                { return c.IsEmpty() }
 func (c *sampleCell) appendTo(dst []byte) []byte { return c.Append(dst) }
 func (c *sampleCell) addFrom(p *parser)          { c.Join(&p.Reader) }
 
-// An evaluator works out the samples of whole meters, on a store or on a router.
+// An evaluator takes the samples of whole meters, on a store or on a router.
 type evaluator struct {
 	*windowing
 	splitsGroups bool // by further labels
 	// cells is nil in a report by meter.
 	cells *grid[sampleCell, *sampleCell]
-	// points are those of the meter in hand, and part those of one of its series.
-	points, part windows.Series
-	samples      []windows.Sample
+	// samples are those of the series in hand.
+	samples []windows.Sample
 	// note has the samples of the meter in hand, in a report by meter.
 	note []byte
 	// leaders is set if only the best samples are wanted.
@@ -160,52 +160,6 @@ func newEvaluator(s *survey) *evaluator {
 		e.leaders = windows.NewLeaders(e.Best, e.Count)
 	}
 	return e
-}
-
-// evaluate puts the samples of the meter in hand into the cells, or into the note. It may reorder the stays.
-func (e *evaluator) evaluate(meter []byte, stays []stay) error {
-	if e.note = e.note[:0]; len(e.points.Times) == 0 {
-		return nil
-	}
-	if len(stays) > 1 {
-		slices.SortStableFunc(stays, func(a, b stay) int { return bytes.Compare(a.key, b.key) })
-	}
-	for len(stays) > 0 {
-		n := 1
-		for n < len(stays) && bytes.Equal(stays[n].key, stays[0].key) {
-			n++
-		}
-		if err := e.evaluateSeries(stays[:n]); err != nil {
-			return rpc.Errorf(rpc.Invalid, "meter %q: %v", meter, err)
-		}
-		e.keep(meter, stays[0].key)
-		stays = stays[n:]
-	}
-	return nil
-}
-
-// evaluateSeries sets the samples to those of the series that has some stays, which are in order.
-func (e *evaluator) evaluateSeries(stays []stay) (err error) {
-	times := e.points.Times
-	switch {
-	case stays[0].Contains(times[0]) && stays[0].Contains(times[len(times)-1]):
-		e.samples, err = e.points.Evaluate(e.samples[:0], &e.Windows)
-	case e.Function == plan.Current:
-		e.samples, err = e.points.Evaluate(e.samples[:0], &e.Windows)
-		e.samples = slices.DeleteFunc(e.samples, func(s windows.Sample) bool {
-			for len(stays) > 0 && stays[0].To <= s.Last {
-				stays = stays[1:]
-			}
-			return len(stays) == 0 || s.Last < stays[0].From
-		})
-	default:
-		e.part.Reset()
-		for _, stay := range stays {
-			e.part.AddWithin(&e.points, stay.Span)
-		}
-		e.samples, err = e.part.Evaluate(e.samples[:0], &e.Windows)
-	}
-	return err
 }
 
 // keep takes the samples of one series.
@@ -282,13 +236,16 @@ func (e *evaluator) groupOf(key []byte) []byte {
 // windowBooks is a router's state while it gathers a report of windows.
 type windowBooks struct {
 	*evaluator
-	// stays and parts are what the groups have sent of the meter in hand, if it lay in several. The parts lie in the room.
-	stays []stay
-	parts []windows.Series
-	room  windows.Series
+	// partials are what the groups have sent of the meter in hand, if it lay in several.
+	partials []keyedPartial
 	// unread is what is left of the samples of the meter in hand, and out has those of one series.
 	unread parser
 	out    Rows
+}
+
+type keyedPartial struct {
+	windows.Partial
+	key []byte
 }
 
 // gatherWindows prepares the answer for a report of windows.
@@ -302,7 +259,7 @@ func (a *Answer) gatherWindows(s *survey) {
 }
 
 func (b *windowBooks) memory() int {
-	bytes := cap(b.room.Times) * 2 * windowPointBytes
+	bytes := cap(b.partials) * int(unsafe.Sizeof(keyedPartial{}))
 	if b.cells != nil {
 		bytes += b.cells.memory
 	}
@@ -326,30 +283,49 @@ func (b *windowBooks) addNote(kind byte, note *parser) error {
 		b.unread = *note
 		return nil
 	}
-	b.stays = b.stays[:0]
-	for range note.count() {
-		b.stays = append(b.stays, stay{Span: point.Span{From: note.Int(), To: note.Int()}, key: note.text()})
+	for len(note.Rest) > 0 {
+		key := note.text()
+		b.partials = append(b.partials, keyedPartial{windows.ReadPartial(&note.Reader, &b.Windows), key})
 	}
-	b.parts = append(b.parts, windows.Read(&note.Reader, &b.room))
-	switch {
-	case note.Bad || kind != noteOfPoints:
+	if note.Bad || kind != noteOfPartials {
 		return errMalformed
-	case len(b.room.Times) > maxWindowPoints:
-		return errManyPoints
 	}
 	return nil
 }
 
-// endMeter evaluates a meter of which the groups have sent points.
-func (b *windowBooks) endMeter(meter []byte) error {
-	if b.out.Meter = meter; len(b.parts) == 0 {
+// endMeter makes the samples of a meter of which the groups have sent partials.
+func (b *windowBooks) endMeter(meter []byte) (err error) {
+	if b.out.Meter = meter; len(b.partials) == 0 {
 		return nil
 	}
-	b.points.Merge(b.parts)
-	b.room.Reset()
-	err := b.evaluate(meter, b.stays)
-	b.parts, b.unread.Rest = b.parts[:0], b.note
-	return err
+	partials := b.partials
+	if b.Function == plan.Current {
+		slices.SortFunc(partials, func(x, y keyedPartial) int { return cmp.Or(x.Window-y.Window, cmp.Compare(y.Time, x.Time)) })
+		partials = slices.CompactFunc(partials, func(x, y keyedPartial) bool { return x.Window == y.Window })
+		partials = slices.DeleteFunc(partials, func(p keyedPartial) bool { return p.Count == 0 })
+	}
+	slices.SortFunc(partials, func(x, y keyedPartial) int { return cmp.Or(bytes.Compare(x.key, y.key), x.Window-y.Window) })
+	b.note, b.samples = b.note[:0], b.samples[:0]
+	for i := 0; i < len(partials) && err == nil; i++ {
+		p := &partials[i]
+		endsSeries := i+1 == len(partials) || !bytes.Equal(p.key, partials[i+1].key)
+		if !endsSeries && partials[i+1].Window == p.Window {
+			err = partials[i+1].Join(p.Partial, b.Function)
+		} else if b.samples, err = p.Finish(b.samples, &b.Windows); endsSeries {
+			b.keep(meter, p.key)
+			b.samples = b.samples[:0]
+		}
+	}
+	b.partials, b.unread.Rest = b.partials[:0], b.note
+	return blameWindow(meter, err)
+}
+
+// blameWindow makes a failure of the arithmetic a refusal, after which PromQL evaluates the points.
+func blameWindow(meter []byte, err error) error {
+	if err == nil {
+		return nil
+	}
+	return rpc.Errorf(rpc.Invalid, "meter %q: %v", meter, err)
 }
 
 // nextSeries is the cursor over the series of the meter in hand.

@@ -3,8 +3,12 @@ package query
 import (
 	"bytes"
 
+	"iter"
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/role/query/windows"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -18,10 +22,13 @@ type windowsPage struct {
 	// id is that of the meter in hand.
 	id     []byte
 	chosen bool
+	// points are its own, and part those of one of its series.
+	points, part windows.Series
 	// heldPoints is how many points of one meter the page has memory for.
 	heldPoints int
 	// rereads counts the meters whose newest row was not enough.
-	rereads int64
+	rereads  int64
+	partials []windows.Partial
 }
 
 func (p *pager) fillWindows() error {
@@ -99,11 +106,13 @@ func (w *windowsPage) endMeter() error {
 			return err
 		}
 	}
-	if len(w.points.Times) > 0 && len(w.absences.of(w.id)) > 0 {
-		w.addNote(noteOfPoints, w.id, w.notePoints())
+	if away := w.absences.of(w.id); len(w.points.Times) > 0 && len(away) > 0 {
+		if note := w.notePartials(away); len(note) > 0 {
+			w.addNote(noteOfPartials, w.id, note)
+		}
 		return nil
 	}
-	if err := w.evaluate(w.id, w.roll.stays); err != nil {
+	if err := w.evaluate(); err != nil {
 		return err
 	}
 	w.work += int64(len(w.samples))
@@ -112,6 +121,70 @@ func (w *windowsPage) endMeter() error {
 	}
 	w.grid.account()
 	return w.grid.grant()
+}
+
+// evaluate puts the samples of the meter in hand into the cells, or into the note.
+func (w *windowsPage) evaluate() (err error) {
+	if w.note = w.note[:0]; len(w.points.Times) == 0 {
+		return nil
+	}
+	for stays := range seriesOf(w.roll.stays) {
+		points := &w.points
+		if w.Function != plan.Current {
+			points = w.pointsOf(stays)
+		}
+		if w.samples, err = points.Evaluate(w.samples[:0], &w.Windows); err != nil {
+			return blameWindow(w.id, err)
+		}
+		if w.Function == plan.Current && !w.hasAllPoints(stays[0]) {
+			w.samples = currentIn(w.samples, stays)
+		}
+		w.keep(w.id, stays[0].key)
+	}
+	return nil
+}
+
+// seriesOf yields the stays of each key, in order of time. It reorders them.
+func seriesOf(stays []stay) iter.Seq[[]stay] {
+	return func(yield func([]stay) bool) {
+		if len(stays) > 1 {
+			slices.SortStableFunc(stays, func(a, b stay) int { return bytes.Compare(a.key, b.key) })
+		}
+		for n := 0; len(stays) > 0; stays = stays[n:] {
+			for n = 1; n < len(stays) && bytes.Equal(stays[n].key, stays[0].key); {
+				n++
+			}
+			if !yield(stays[:n]) {
+				return
+			}
+		}
+	}
+}
+
+func (w *windowsPage) hasAllPoints(s stay) bool {
+	return s.Contains(w.points.Times[0]) && s.Contains(w.points.Times[len(w.points.Times)-1])
+}
+
+// pointsOf returns those of the meter in hand that lie in some stays.
+func (w *windowsPage) pointsOf(stays []stay) *windows.Series {
+	if w.hasAllPoints(stays[0]) {
+		return &w.points
+	}
+	w.part.Reset()
+	for _, stay := range stays {
+		w.part.AddWithin(&w.points, stay.Span)
+	}
+	return &w.part
+}
+
+// currentIn keeps the samples whose last points lie in some stays.
+func currentIn(samples []windows.Sample, stays []stay) []windows.Sample {
+	return slices.DeleteFunc(samples, func(s windows.Sample) bool {
+		for len(stays) > 0 && stays[0].To <= s.Last {
+			stays = stays[1:]
+		}
+		return len(stays) == 0 || s.Last < stays[0].From
+	})
 }
 
 // newestSuffices reports whether the newest row has the field, and no other series of the meter needs a sample.
@@ -139,13 +212,28 @@ func (w *windowsPage) reread() error {
 	})
 }
 
-// notePoints encodes the stays and the points of the meter in hand.
-func (w *windowsPage) notePoints() []byte {
-	note := appendInts(w.note[:0], int64(len(w.roll.stays)))
-	for _, stay := range w.roll.stays {
-		note = appendText(appendInts(note, stay.From, stay.To), stay.key)
+// notePartials encodes what the group has of each series of the meter in hand, each partial after its key. A current value is
+// the meter's last in any group, so one that is not chosen is sent too, with no count.
+func (w *windowsPage) notePartials(away []point.Span) []byte {
+	w.note = w.note[:0]
+	if w.Function == plan.Current {
+		w.partials = w.points.Partials(w.partials[:0], &w.Windows, away)
+		for _, p := range w.partials {
+			var key []byte
+			if stay := w.roll.stayAfter(p.Time); stay != nil && stay.From <= p.Time {
+				key = stay.key
+			} else {
+				p.Count = 0
+			}
+			w.note = p.Append(appendText(w.note, key), &w.Windows)
+		}
+		return w.note
 	}
-	note = w.points.Append(note)
-	w.note = note[:0]
-	return note
+	for stays := range seriesOf(w.roll.stays) {
+		w.partials = w.pointsOf(stays).Partials(w.partials[:0], &w.Windows, away)
+		for _, p := range w.partials {
+			w.note = p.Append(appendText(w.note, stays[0].key), &w.Windows)
+		}
+	}
+	return w.note
 }

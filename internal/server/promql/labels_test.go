@@ -360,3 +360,35 @@ func TestAFleetThatDoesNotFitTheEngineIsGroupedByItsLabels(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStoresAndTheLoaderAgreeOnPointsThatShareAMillisecondAcrossAMove(t *testing.T) {
+	const move = 600e9
+	line, _ := new(timeline.Timeline).Append(timeline.Scheme{Version: 1, Begins: []timeline.Partition{{ID: 1, Group: 1}}})
+	line, err := line.Append(timeline.Scheme{Version: 2, Effective: move, Ends: []timeline.PartitionID{1}, Begins: []timeline.Partition{{ID: 2, Group: 2}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var points []querytest.Point
+	for meter, times := range map[string][]int64{"across": {move - 9e9, move - 5e5, move, move + 9e9}, "within": {move - 9e9 + 1, move - 9e9 + 2, move - 5e5, move + 9e9}} {
+		for i, at := range times {
+			points = append(points, querytest.Point{Meter: meter, Time: at, Values: querytest.Values(230, 0.1*float64(i*i), 20)})
+		}
+	}
+	querytest.Sort(points)
+	engine := NewEngine(query.NewReader(sched.Real{}, querytest.New(querytest.Settings(time.Minute), line, points)))
+	for function := range pushedFunctions {
+		for _, meter := range []string{"across", "within"} {
+			var answers []map[string]float64
+			r := every(7*time.Second, 590, 700)
+			r.Expr = fmt.Sprintf(`%s(load{meter=%q}[1m])`, function, meter)
+			for _, engine.pushesDown = range []bool{true, false} {
+				if err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { answers = append(answers, samplesOf(result)) }); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if len(answers[0]) == 0 || !maps.EqualFunc(answers[0], answers[1], alike) {
+				t.Errorf("%s:\nstores %v\nloader %v", r.Expr, answers[0], answers[1])
+			}
+		}
+	}
+}

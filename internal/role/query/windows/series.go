@@ -1,5 +1,5 @@
 // Package windows has the arithmetic of plan.Windows: what a window of one series comes to, and the aggregate of many series.
-// Stores do nearly all of it. A router does the same for the meters that lay in several groups, so an answer does not depend on the layout.
+// Stores do nearly all of it. A router joins the parts of the meters that lay in several groups.
 package windows
 
 import (
@@ -8,11 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"encoding/binary"
+	"iter"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -25,6 +24,8 @@ var ErrOverflow = errors.New("the values of a window are too large to add")
 type Series struct {
 	Times  []int64
 	Values column.Scaled
+	// offsets is memory for a variance.
+	offsets []float64
 }
 
 // Reset empties the series, and keeps its memory.
@@ -85,56 +86,6 @@ func (s *Series) AddWithin(other *Series, span point.Span) {
 	s.Add(other.Times[from:to], column.Scaled{Integers: other.Values.Integers[from:to], Scale: other.Values.Scale})
 }
 
-// Merge makes s the points of some series, no two of which have the same time. It uses those up.
-func (s *Series) Merge(parts []Series) {
-	for s.Reset(); len(parts) > 0; {
-		first, until := 0, int64(math.MaxInt64)
-		for i := 1; i < len(parts); i++ {
-			if parts[i].Times[0] < parts[first].Times[0] {
-				first, until = i, parts[first].Times[0]
-			} else {
-				until = min(until, parts[i].Times[0])
-			}
-		}
-		part := &parts[first]
-		n, _ := slices.BinarySearch(part.Times, until)
-		n = max(n, 1)
-		s.Add(part.Times[:n], column.Scaled{Integers: part.Values.Integers[:n], Scale: part.Values.Scale})
-		if part.Times, part.Values.Integers = part.Times[n:], part.Values.Integers[n:]; len(part.Times) == 0 {
-			parts = slices.Delete(parts, first, first+1)
-		}
-	}
-}
-
-// Append encodes a series that is not empty. Each time is given by how its gap differs from the one before, and each integer by its step.
-func (s *Series) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(s.Values.Scale)), uint64(len(s.Times)))
-	var last, gap, integer int64
-	for i, t := range s.Times {
-		dst = binary.AppendVarint(binary.AppendVarint(dst, t-last-gap), s.Values.Integers[i]-integer)
-		last, gap, integer = t, t-last, s.Values.Integers[i]
-	}
-	return dst
-}
-
-// Read returns what Append encoded, in the memory that follows the room's points. It adds to those.
-func Read(r *varint.Reader, room *Series) Series {
-	scale, count, first := int(r.Int()), r.Below(len(r.Rest)), len(room.Times)
-	if count == 0 || scale != column.AsValues && (scale < 0 || scale > point.MaxScale) {
-		r.Fail()
-	}
-	var last, gap, integer int64
-	for ; count > 0 && !r.Bad; count-- {
-		gap += r.Int()
-		last, integer = last+gap, integer+r.Int()
-		room.Times, room.Values.Integers = append(room.Times, last), append(room.Values.Integers, integer)
-		if _, places, isDecimal := point.Value(integer).Decimal(); gap < 0 || last < 0 || scale == column.AsValues && isDecimal && places > point.MaxScale {
-			r.Fail()
-		}
-	}
-	return Series{room.Times[first:], column.Scaled{Integers: room.Values.Integers[first:], Scale: scale}}
-}
-
 // Sample is what one window came to.
 type Sample struct {
 	Window int
@@ -143,33 +94,56 @@ type Sample struct {
 	Last int64
 }
 
-// Evaluate appends a sample for each window that has a point, unless the plan's operations drop it.
-func (s *Series) Evaluate(dst []Sample, w *plan.Windows) ([]Sample, error) {
-	from, to, times := 0, 0, s.Times
-	for window := 0; window < w.Count && from < len(times); window++ {
-		end := w.End(window)
-		for from < len(times) && times[from] <= end-int64(w.Reach) {
-			from++
-		}
-		for to = max(to, from); to < len(times) && times[to] <= end; {
-			to++
-		}
-		if from == to {
-			if from < len(times) && w.Step > 0 {
+// stretch is the points from one index up to another.
+type stretch struct{ from, to int }
+
+// windows yields those that have a point.
+func (s *Series) windows(w *plan.Windows) iter.Seq2[int, stretch] {
+	return func(yield func(int, stretch) bool) {
+		from, to, times := 0, 0, s.Times
+		for window := 0; window < w.Count && from < len(times); window++ {
+			end := w.End(window)
+			for from < len(times) && times[from] <= end-int64(w.Reach) {
+				from++
+			}
+			if to = max(to, from); times[len(times)-1] <= end {
+				to = len(times)
+			}
+			for to < len(times) && times[to] <= end {
+				to++
+			}
+			if from == to && from < len(times) && w.Step > 0 {
 				window += int((times[from] - end - 1) / int64(w.Step)) // The windows up to the next point are empty too.
 			}
-			continue
+			if from < to && !yield(window, stretch{from, to}) {
+				return
+			}
 		}
-		value := s.valueOf(w.Function, from, to)
-		if math.IsInf(value, 0) || math.IsNaN(value) {
-			return nil, ErrOverflow
+	}
+}
+
+// Evaluate appends a sample for each window that has a point, unless the plan's operations drop it.
+func (s *Series) Evaluate(dst []Sample, w *plan.Windows) (_ []Sample, err error) {
+	for window, points := range s.windows(w) {
+		if dst, err = appendSample(dst, w, Sample{window, s.valueOf(w.Function, points.from, points.to), s.Times[points.to-1]}); err != nil {
+			break
 		}
-		if value, kept := plan.Apply(w.Then, value); kept {
-			dst = append(dst, Sample{window, value, times[to-1]})
-		}
+	}
+	return dst, err
+}
+
+func appendSample(dst []Sample, w *plan.Windows, s Sample) (_ []Sample, _ error) {
+	if !isFinite(s.Value) {
+		return nil, ErrOverflow
+	}
+	var kept bool
+	if s.Value, kept = plan.Apply(w.Then, s.Value); kept {
+		dst = append(dst, s)
 	}
 	return dst, nil
 }
+
+func isFinite(f float64) bool { return math.Abs(f) <= math.MaxFloat64 }
 
 // valueOf returns a function of the points from one index up to another.
 func (s *Series) valueOf(function plan.Function, from, to int) float64 {
@@ -186,10 +160,12 @@ func (s *Series) valueOf(function plan.Function, from, to int) float64 {
 		return s.sum(from, to)
 	case plan.MeanOf:
 		return s.sum(from, to) / float64(to-from)
-	case plan.VarianceOf:
-		return s.variance(from, to)
 	}
-	return math.Sqrt(s.variance(from, to))
+	count, _, squares := s.moments(from, to)
+	if function == plan.VarianceOf {
+		return squares / float64(count)
+	}
+	return math.Sqrt(squares / float64(count))
 }
 
 func (s *Series) float(i int) float64 {
@@ -241,24 +217,20 @@ func (s *Series) sum(from, to int) float64 {
 	return sum.Float()
 }
 
-// variance takes two passes, which need no division for each point, and measures from one of the values, so that equal ones give 0.
-func (s *Series) variance(from, to int) float64 {
+// moments returns the count and the mean of the last points of their milliseconds, and the sum of their squared distances from that
+// mean. It measures from one of the values, so that equal ones give 0.
+func (s *Series) moments(from, to int) (count int64, mean, squares float64) {
 	const millisecond = int64(time.Millisecond)
-	counts := func(i int) bool {
-		return i+1 == to || s.Times[i+1]-s.Times[i] >= millisecond || (s.Times[i]+millisecond-1)/millisecond*millisecond < s.Times[i+1]
-	}
-	var count, sum, squares float64
-	origin := s.float(to - 1)
+	origin, offsets, sum := s.float(to-1), s.offsets[:0], 0.0
 	for i := from; i < to; i++ {
-		if counts(i) {
-			count, sum = count+1, sum+(s.float(i)-origin)
+		if i+1 == to || s.Times[i+1]-s.Times[i] >= millisecond || (s.Times[i]+millisecond-1)/millisecond*millisecond < s.Times[i+1] {
+			offset := s.float(i) - origin
+			offsets, sum = append(offsets, offset), sum+offset
 		}
 	}
-	for i, mean := from, sum/count; i < to; i++ {
-		if counts(i) {
-			off := s.float(i) - origin - mean
-			squares += off * off
-		}
+	s.offsets, mean = offsets, sum/float64(len(offsets))
+	for _, offset := range offsets {
+		squares += (offset - mean) * (offset - mean)
 	}
-	return squares / count
+	return int64(len(offsets)), origin + mean, squares
 }

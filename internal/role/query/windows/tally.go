@@ -91,9 +91,7 @@ func (t *Tally) spread(count uint32, mean, squares float64) {
 		t.value, t.rest = mean, squares
 		return
 	}
-	distance, share := mean-t.value, float64(count)/float64(t.count+count)
-	t.value += distance * share
-	t.rest += squares + distance*distance*float64(t.count)*share
+	t.value, t.rest = pooled(float64(t.count), t.value, t.rest, float64(count), mean, squares)
 }
 
 func appendFloats(dst []byte, floats ...float64) []byte {
