@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"sort"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -29,10 +31,11 @@ func merged[T Piece](run func(int, func(int) error) error, cursors []point.Curso
 type merge[T Piece] struct {
 	shape   shape[T]
 	cursors []point.Cursor[T]
-	heap    []*mergeHead[T] // nil until the first call of Next
-	run     func(reads int, read func(i int) error) error
-	part    T
-	err     error
+	// queue has the heads in order, and is nil until the first call of Next. It moves along the room, which is twice as long.
+	queue, room []*mergeHead[T]
+	run         func(reads int, read func(i int) error) error
+	part        T
+	err         error
 }
 
 // mergeHead is the rows of a cursor's current piece that have not been yielded.
@@ -56,21 +59,23 @@ func (h *mergeHead[T]) before(other *mergeHead[T]) bool {
 func (m *merge[T]) Next() (*T, error) {
 	switch {
 	case m.err != nil:
-	case m.heap == nil:
+	case m.queue == nil:
 		m.begin()
-	case len(m.heap) > 0:
-		if top, last := m.heap[0], len(m.heap)-1; top.taken == len(top.times) {
+	case len(m.queue) > 0:
+		top := m.queue[0]
+		if top.taken == len(top.times) {
 			m.err = m.refill(top)
-			if top.piece == nil {
-				m.heap[0], m.heap = m.heap[last], m.heap[:last]
-			}
 		}
-		sink(m.heap, 0, (*mergeHead[T]).before)
+		if top.piece == nil {
+			m.queue = m.queue[1:]
+		} else {
+			m.requeue(top)
+		}
 	}
-	if m.err != nil || len(m.heap) == 0 {
+	if m.err != nil || len(m.queue) == 0 {
 		return nil, m.err
 	}
-	top := m.heap[0]
+	top := m.queue[0]
 	from := top.taken
 	top.taken = m.clearRun(top)
 	if from == 0 && top.taken == len(top.times) {
@@ -78,6 +83,23 @@ func (m *merge[T]) Next() (*T, error) {
 	}
 	m.shape.view(&m.part, top.piece, from, top.taken)
 	return &m.part, nil
+}
+
+// requeue moves the first head to its place. Files mostly have the same meters over different times, so that is mostly the last,
+// which a heap would be slowest to find.
+func (m *merge[T]) requeue(top *mergeHead[T]) {
+	rest := m.queue[1:]
+	switch {
+	case len(rest) == 0:
+	case rest[len(rest)-1].before(top):
+		if len(rest) == cap(rest) {
+			rest = m.room[:copy(m.room, rest)]
+		}
+		m.queue = append(rest, top)
+	case rest[0].before(top):
+		place := sort.Search(len(rest)-1, func(i int) bool { return top.before(rest[i]) })
+		m.queue[copy(m.queue, rest[:place])] = top
+	}
 }
 
 // A Prefetcher is a cursor that can begin its first reads without waiting for them. A merge has all its cursors do so, and they
@@ -110,15 +132,14 @@ func (m *merge[T]) begin() {
 	}) != nil {
 		m.err = cmp.Or(errs...)
 	}
-	m.heap = make([]*mergeHead[T], 0, len(heads))
+	m.room = make([]*mergeHead[T], 2*len(heads))
+	m.queue = m.room[:0]
 	for i := range heads {
 		if heads[i].piece != nil {
-			m.heap = append(m.heap, &heads[i])
+			m.queue = append(m.queue, &heads[i])
 		}
 	}
-	for i := len(m.heap)/2 - 1; i >= 0; i-- {
-		sink(m.heap, i, (*mergeHead[T]).before)
-	}
+	sort.Slice(m.queue, func(i, j int) bool { return m.queue[i].before(m.queue[j]) })
 }
 
 // refill leaves the head without a piece at the end of its cursor, and after an error.
@@ -135,31 +156,19 @@ func (m *merge[T]) refill(head *mergeHead[T]) error {
 // clearRun returns the end of the top's rows that come before those of every other cursor.
 func (m *merge[T]) clearRun(top *mergeHead[T]) int {
 	end := len(top.times)
-	for _, rival := range m.heap[1:min(3, len(m.heap))] {
-		if next := rival.times[rival.taken]; next <= top.times[end-1] && bytes.Equal(rival.meter, top.meter) {
-			var tied bool
-			end, tied = slices.BinarySearch(top.times[:end], next)
-			if tied && top.cursor < rival.cursor {
-				end++
-			}
-			end = max(end, top.taken+1)
-		}
+	if len(m.queue) == 1 {
+		return end
 	}
-	return end
-}
-
-// sink moves a member of a heap down to its place.
-func sink[Head any](heap []*Head, i int, before func(a, b *Head) bool) {
-	for 2*i+1 < len(heap) {
-		child := 2*i + 1
-		if child+1 < len(heap) && before(heap[child+1], heap[child]) {
-			child++
-		}
-		if !before(heap[child], heap[i]) {
-			return
-		}
-		heap[i], heap[child], i = heap[child], heap[i], child
+	rival := m.queue[1]
+	next := rival.times[rival.taken]
+	if next > top.times[end-1] || !bytes.Equal(rival.meter, top.meter) {
+		return end
 	}
+	end, tied := slices.BinarySearch(top.times, next)
+	if tied && top.cursor < rival.cursor {
+		end++
+	}
+	return max(end, top.taken+1)
 }
 
 // Close implements point.Cursor.

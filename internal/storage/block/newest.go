@@ -241,3 +241,17 @@ func (n *newest) Close() {
 	}
 	n.heads, n.listed, n.queue = nil, nil, nil
 }
+
+// sink moves a member of a heap down to its place.
+func sink[Head any](heap []*Head, i int, before func(a, b *Head) bool) {
+	for 2*i+1 < len(heap) {
+		child := 2*i + 1
+		if child+1 < len(heap) && before(heap[child+1], heap[child]) {
+			child++
+		}
+		if !before(heap[child], heap[i]) {
+			return
+		}
+		heap[i], heap[child], i = heap[child], heap[i], child
+	}
+}

@@ -221,16 +221,24 @@ func (s *Series) sum(from, to int) float64 {
 // mean. It measures from one of the values, so that equal ones give 0.
 func (s *Series) moments(from, to int) (count int64, mean, squares float64) {
 	const millisecond = int64(time.Millisecond)
-	origin, offsets, sum := s.float(to-1), s.offsets[:0], 0.0
-	for i := from; i < to; i++ {
-		if i+1 == to || s.Times[i+1]-s.Times[i] >= millisecond || (s.Times[i]+millisecond-1)/millisecond*millisecond < s.Times[i+1] {
-			offset := s.float(i) - origin
-			offsets, sum = append(offsets, offset), sum+offset
+	times, integers, offsets, sum := s.Times[from:to], s.Values.Integers[from:to], s.offsets[:0], 0.0
+	origin, isScaled, unit := s.float(to-1), s.Values.Scale != column.AsValues, 1.0
+	if isScaled {
+		unit = float64(point.Pow10[s.Values.Scale])
+	}
+	for i, t := range times {
+		if i+1 < len(times) && times[i+1]-t < millisecond && times[i+1] <= (t+millisecond-1)/millisecond*millisecond {
+			continue
 		}
+		offset := float64(integers[i] - integers[len(integers)-1])
+		if !isScaled {
+			offset = point.Value(integers[i]).Float() - origin
+		}
+		offsets, sum = append(offsets, offset), sum+offset
 	}
 	s.offsets, mean = offsets, sum/float64(len(offsets))
 	for _, offset := range offsets {
 		squares += (offset - mean) * (offset - mean)
 	}
-	return int64(len(offsets)), origin + mean, squares
+	return int64(len(offsets)), origin + mean/unit, squares / (unit * unit)
 }
