@@ -45,7 +45,7 @@ type Selector struct {
 	Newest bool
 	// Skip is a hint: these fields will not be read. Their columns keep their length, but may hold anything.
 	Skip FieldSet
-	// Wants is a hint for a range of ids: a cursor may leave out any rows of the meters that it refuses. Any task may call it.
+	// Wants is a hint for a range of ids: a cursor may leave out any rows of the meters that it refuses. Only the hot tier is given one.
 	Wants func(meter []byte) bool
 	// During is a hint: if it is not empty, the chosen meters have no points outside these spans, which are in order.
 	During []Span

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"time"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -16,17 +18,24 @@ func (m pageMaker) surveyed(req *request) (page, error) {
 		return page{}, err
 	}
 	narrow, rest := *req, position{}
-	if s.narrows() {
-		list, err := (&pager{pageMaker: m, req: req}).listChosen()
-		if err != nil || len(list.meters) == 0 {
-			return page{}, err
-		}
-		if !list.dense {
-			narrow.sel.Meters, rest, src.cuts, src.listed = list.meters, position{meter: list.next}, list.cuts, true
-		}
+	list, err := chosenList{dense: true}, error(nil)
+	switch lister := (&pager{pageMaker: m, req: req}); {
+	case s.narrows():
+		list, err = lister.listChosen()
+	case lister.mayListIDs():
+		list, err = lister.listIDs()
+	}
+	switch {
+	case err != nil:
+		return page{}, err
+	case list.dense:
+	case len(list.meters) == 0:
+		return page{next: position{meter: list.next}, work: list.work}, nil
+	default:
+		narrow.sel.Meters, rest, src.cuts, src.listed = list.meters, position{meter: list.next}, list.cuts, true
 	}
 	g, err := m.makeFrom(src, &narrow)
-	g.next = cmp.Or(g.next, rest)
+	g.next, g.work = cmp.Or(g.next, rest), g.work+list.work
 	return g, err
 }
 
@@ -51,6 +60,8 @@ type chosenList struct {
 	cuts []int64
 	// dense is set if so many are chosen that a scan of all costs less.
 	dense bool
+	// work is what a list of ids cost.
+	work int64
 }
 
 func (p *pager) listChosen() (list chosenList, _ error) {
@@ -78,6 +89,58 @@ func (p *pager) listChosen() (list chosenList, _ error) {
 	}
 	list.cuts = slices.Sorted(maps.Keys(cuts))
 	return list, cmp.Or(err, blameLabels(roll.Err))
+}
+
+// listedFrom is the length of a range from which it pays to list the meters that pass a test of ids. A shorter one has few files.
+const listedFrom = 10 * time.Minute
+
+// mayListIDs reports whether the request reads a long, hot range of ids, of which a test is likely to leave few.
+func (p *pager) mayListIDs() bool {
+	sel, s := &p.req.sel, p.req.survey
+	isSelective := s.contains != "" || slices.ContainsFunc(s.tests, func(t textTest) bool { return t.place == placeOfID && !t.not })
+	isHot := sel.From >= max(p.src.ColdBelow(), p.src.RetainedFrom())
+	return isSelective && isHot && len(sel.Meters) == 0 && p.req.op != opNewest && sel.To-sel.From > int64(listedFrom)
+}
+
+// listIDs finds the meters that pass the tests of ids by a search for newest rows. That tests each id once or twice, where a scan
+// would read every file, and test the id in each.
+func (p *pager) listIDs() (list chosenList, _ error) {
+	// idWork is what it costs to pass one id, counted in rows.
+	const idWork = 2
+	sel, some := StartingAt(p.req.sel, p.req.resume.meter)
+	if !some {
+		return list, nil
+	}
+	sel.Newest, sel.Skip, sel.Wait = true, point.AllFields, p.await
+	var tested int64
+	sel.Wants = func(meter []byte) bool {
+		tested++
+		return p.req.survey.choosesID(meter)
+	}
+	rows := p.src.Hot(sel)
+	defer rows.Close()
+	for last := p.req.resume.meter; ; {
+		row, err := rows.Next()
+		list.work, list.dense = idWork*tested+runWork*int64(len(list.meters)), tested < int64(denseShare*len(list.meters))
+		if row == nil {
+			return list, err
+		}
+		isFull := len(list.meters) == p.maxChosen
+		if string(row.Meter) > last && (isFull || list.work >= int64(p.req.work)) {
+			list.next = string(row.Meter)
+			return list, nil
+		}
+		if isNew := len(list.meters) == 0 || string(row.Meter) != last; isNew && p.req.survey.choosesID(row.Meter) {
+			last = string(row.Meter)
+			list.meters = append(list.meters, last)
+		}
+		if list.work >= p.pauseAt {
+			p.work = list.work
+			if err := p.pause(); err != nil {
+				return list, err
+			}
+		}
+	}
 }
 
 // surveySource reads the cold tier in the detail that a survey needs.

@@ -362,3 +362,34 @@ func TestThePagesOfScatteredFeedersGrowToHoldAllTheirCells(t *testing.T) {
 		t.Fatalf("the answer took %d pages: %v", a.Explain().Pages, err)
 	}
 }
+
+func TestALongRangeReadsOnlyTheMetersWhoseIDsPass(t *testing.T) {
+	var points []querytest.Point
+	var want []string
+	for i := range 3000 {
+		meter := fmt.Sprintf("m%04d", i)
+		// Most are heard only once, and none at the end of the range.
+		for at := int64(i % 50); at < 50; at += 1 + 50*int64(i%3) {
+			points = append(points, querytest.Point{Meter: meter, Time: begin + at*60*second, Values: querytest.Values(1, 2, 3)})
+			if strings.Contains(meter, "77") {
+				want = append(want, fmt.Sprint(meter, begin+at*60*second))
+			}
+		}
+	}
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, []string{"m0770", "m1777"}, begin+900*second), points)
+	for _, work := range []int{40, 1 << 20} {
+		reader := query.NewReader(sched.Real{}, c)
+		reader.LimitWork(work)
+		reader.LimitPages(100 + work)
+		a := must(reader.Run(t.Context(), plan.Plan{Scan: plan.Scan{From: begin, To: begin + 3600*second}}.Where(plan.Matches(plan.ID, ".*77.*"))))
+		var got []string
+		for rows := must(a.Next()); rows != nil; rows = must(a.Next()) {
+			for _, at := range rows.Times {
+				got = append(got, fmt.Sprint(string(rows.Meter), at))
+			}
+		}
+		if a.Close(); !slices.Equal(got, want) || a.Explain().RowsScanned > int64(len(want)+len(points)/100) {
+			t.Errorf("with pages of %d rows, %d of %d came, and %d were scanned", work, len(got), len(want), a.Explain().RowsScanned)
+		}
+	}
+}

@@ -182,7 +182,9 @@ func (n *newest) pass(h *lazyHead) (err error) {
 	switch {
 	case !n.mayImprove(h):
 	case h.departed != nil:
-		err = n.lookUp(h)
+		if wants := h.file.chunks.sel.Wants; wants == nil || wants(h.meter) {
+			err = n.lookUp(h)
+		}
 	case h.file != nil:
 		err = n.takeChunk(h)
 	default:

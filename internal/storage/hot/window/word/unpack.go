@@ -53,13 +53,7 @@ func (l *Layout) bitField(field int) *BitField {
 // Values fills values with each row's value of a field.
 func (s *Stretch) Values(values []point.Value, field int) {
 	for rows := s.rows; len(rows) > 0; {
-		l, count := s.layout, len(rows)
-		if l == nil {
-			pieces := s.batch.Pieces
-			for l, count = pieces[rows[0].Piece].Layout, 1; count < len(rows) && pieces[rows[count].Piece].Layout == l; {
-				count++
-			}
-		}
+		l, count := s.firstLayout(rows)
 		pickValues(values[:count], rows, s.batch.Words, l.bitField(field))
 		values, rows = values[count:], rows[count:]
 	}
@@ -107,14 +101,32 @@ func (l loosener) value(word uint64) point.Value {
 // Integers fills integers with each row's value of a field, in units of 10^-scale. It returns false unless all the rows
 // have one layout, and hold the field as an integer.
 func (s *Stretch) Integers(integers []int64, field int) (scale int, ok bool) {
-	if s.layout == nil {
-		return 0, false
+	for rows := s.rows; len(rows) > 0; {
+		l, count := s.firstLayout(rows)
+		bitField := l.bitField(field)
+		if bitField == nil || bitField.Scale == Whole || len(rows) < len(s.rows) && int(bitField.Scale) != scale {
+			return 0, false
+		}
+		if !pickIntegers(integers[:count], rows[:count], s.batch.Words[bitField.Word:], bitField) {
+			return 0, false
+		}
+		scale, integers, rows = int(bitField.Scale), integers[count:], rows[count:]
 	}
-	bitField := s.layout.bitField(field)
-	return int(bitField.Scale), bitField.Scale != Whole && pickIntegers(integers, s.rows, s.batch.Words[bitField.Word:], bitField)
+	return scale, true
 }
 
-// pickIntegers reports whether no row lacks the field.
+// firstLayout returns that of the first of some of its rows, and how many in a row have it.
+func (s *Stretch) firstLayout(rows []Row) (l *Layout, count int) {
+	if s.layout != nil {
+		return s.layout, len(rows)
+	}
+	pieces := s.batch.Pieces
+	for l, count = pieces[rows[0].Piece].Layout, 1; count < len(rows) && pieces[rows[count].Piece].Layout == l; {
+		count++
+	}
+	return l, count
+}
+
 func pickIntegers(integers []int64, rows []Row, words []uint64, bitField *BitField) bool {
 	shift, mask, base, missing := bitField.Shift%64, bitField.mask(), bitField.Base, int64(0)
 	integers = integers[:len(rows)]
