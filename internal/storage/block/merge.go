@@ -92,10 +92,10 @@ func (m *merge[T]) requeue(top *mergeHead[T]) {
 	switch {
 	case len(rest) == 0:
 	case rest[len(rest)-1].before(top):
-		if len(rest) == cap(rest) {
-			rest = m.room[:copy(m.room, rest)]
+		if m.queue = rest; len(rest) == cap(rest) {
+			m.queue = m.room[:copy(m.room, rest)]
 		}
-		m.queue = append(rest, top)
+		m.queue = append(m.queue, top)
 	case rest[0].before(top):
 		place := sort.Search(len(rest)-1, func(i int) bool { return top.before(rest[i]) })
 		m.queue[copy(m.queue, rest[:place])] = top
