@@ -26,7 +26,7 @@ const (
 	// is full of meters that have left.
 	easyTable, hardTable, tableGrowth = 0.4, 0.6, 0.05
 	// Flushes and seals come minutes apart, so their time is averaged over choresMemory. Stolen time is over stolenMemory.
-	choresMemory, stolenMemory = 2 * time.Minute, 20 * time.Second
+	choresMemory, stolenMemory = 2 * time.Minute, 10 * time.Second
 	// What leaders can bear rises by learningRate of the difference at each measurement, so that one high figure counts for little.
 	// It does so only while their work is within steadyWithin of the usual.
 	learningRate, steadyWithin = 0.05, 0.15
@@ -225,7 +225,7 @@ func (p *Planner) measureLeaders(view *cluster.View, groups map[timeline.GroupID
 	urgent := f.saturated || p.disturbances.refusing()
 	settled := p.now-max(f.changed, p.traffic.first) >= settleFor
 	switch {
-	case !urgent && p.secondsKnown() < periodSeconds:
+	case !urgent && survey.latest < hardBusy && p.secondsKnown() < periodSeconds:
 	case f.bearable == 0 || max(survey.store.busy, survey.task.busy) >= easyBusy && (settled || urgent):
 		f.bearable = measured
 	case measured > f.bearable && steady && (settled || f.changed == 0): // A lower figure means little while the leaders are this idle.

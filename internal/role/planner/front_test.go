@@ -184,6 +184,14 @@ func TestAFloodTakesEveryGroup(t *testing.T) {
 	f.refusesNothing(time.Minute, "in the flood")
 }
 
+func TestAFrontThatIsTooNarrowForItsFirstLoadWidensWithinAPeriod(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 8*firstWidth, "a", "b", "c").addCollectors(4*firstWidth, true)
+	w.view.Format = cluster.FormatFront
+	f := newFarm(w, 4*firstWidth, 0.2)
+	f.until(period-time.Second, "the front widens", func() bool { return f.width() > firstWidth })
+}
+
 func TestAFrontStopsNarrowingBetweenBurstsThatRecur(t *testing.T) {
 	f := narrowFarm(t, 0.05)
 	burst := func() {
@@ -231,7 +239,7 @@ func TestTheFrontLeavesAStoreThatIsRobbedOrDead(t *testing.T) {
 	f := narrowFarm(t, 0.03)
 	width, robbed := f.width(), f.someFrontStore()
 	f.machines[robbed].stolen = 0.5
-	f.leaves(robbed, 25*time.Second)
+	f.leaves(robbed, 15*time.Second)
 	f.machines[robbed].stolen = 0 // An idle store hardly shows it.
 	dead := f.someFrontStore()
 	f.view.Node(dead).Down = true
