@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -173,4 +174,18 @@ func TestSendersThatAreBehindCatchUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The port invites no sender that asks for room while the queue is long.
+func TestABacklogThatWaitsForItsGroupsLeavesRoomForLiveWrites(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.limit(5000)
+		r.Go(func() { r.offer(100, 2*time.Second, func() string { return r.lines(600, "amx", 5*time.Minute) }) })
+		r.Sleep(1500*time.Millisecond + time.Microsecond)
+		reason, _ := r.Prospect()
+		if writes, memory := r.Queued(); writes == 0 || memory > 0 || reason != point.Stored {
+			t.Errorf("%d writes wait, %d bytes of them count, and the prospect is %v", writes, memory, reason)
+		}
+		r.Sleep(time.Second)
+	})
 }

@@ -34,8 +34,9 @@ type queue struct {
 	usual, large crew
 	evicted      []*Write // they have lost their bodies for lack of memory, and wait only for their refusal
 	fairness     [classes]fairness
-	claiming     int           // workers that are in Claim
-	excusedAt    time.Duration // no wait counts from before this
+	memory       [classes]int64 // of the bodies that wait
+	claiming     int            // workers that are in Claim
+	excusedAt    time.Duration  // no wait counts from before this
 }
 
 // A crew is the writes of one size that wait, and the tasks that parse them.
@@ -64,6 +65,7 @@ func (q *queue) push(now time.Duration, writes ...*Write) {
 		c := q.crewOf(w)
 		heap.Push(&c.waiting[w.class], w)
 		c.load += w.charged
+		q.memory[w.class] += w.Memory
 		w.countIn(&c.bodies)
 		if !c.bodies.fits(live) {
 			q.evictLocked(c)
@@ -75,6 +77,7 @@ func (q *queue) push(now time.Duration, writes ...*Write) {
 // leaveLocked accounts for a write that has been taken out unserved.
 func (q *queue) leaveLocked(w *Write) {
 	q.crewOf(w).load -= w.charged
+	q.memory[w.class] -= w.Memory
 	w.release()
 }
 
@@ -167,6 +170,7 @@ func (q *queue) take(c *crew, finished int64) *Write {
 		c.owed += first.charged / (floorShare - 1)
 	}
 	heap.Pop(&c.waiting[first.class])
+	q.memory[first.class] -= first.Memory
 	first.since = max(first.since, q.excusedAt)
 	return first
 }
@@ -281,13 +285,17 @@ func takeOut[T any](from, to []T, test func(T) bool) (kept, taken []T) {
 	return kept, to
 }
 
-// Queued returns how many writes wait to be parsed, and the memory of their bodies.
+// Queued returns how many writes wait to be parsed, and the memory of the bodies that could delay a live write. Old points that
+// wait for their groups cannot.
 func (r *Router) Queued() (writes int, memory int64) {
 	q := &r.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for class := range classes {
 		writes += len(q.usual.waiting[class]) + len(q.large.waiting[class])
+		if class == live || !r.door.mostFull(class) {
+			memory += q.memory[class]
+		}
 	}
-	return writes, q.usual.bodies.used.Load() + q.large.bodies.used.Load()
+	return writes, memory
 }

@@ -1,0 +1,93 @@
+# One door for writes
+
+## The problem
+
+Past its capacity a cluster stored about half of it. A write could wait, and be refused, in the port's queue and again in each group's lane. Each lane chose for itself, late, after the other groups had done their work.
+Senders repeat a whole batch, and time out after a few seconds. So most of the work went to requests that came again.
+
+The runs have three one-core stores, whose network costs as much as they do, and two routers. 3,000 senders have a batch of 2,000 points each, time out after 2 s, and resend without cancelling.
+They offer 100, 150, 200 and 300% of the capacity for 10 s each. A modest sender writes 200 points four times a second. No audit found a lost or doubled point.
+
+## The design
+
+1. A write waits **unparsed**, in one queue, while the router or most groups are full. Its place is its arrival plus a handicap for its sender's recent use. After 0.85 s it is refused whole, at almost no cost.
+2. Once parsed, it takes the credit of **all its groups at one moment**, or waits until 1.1 s. What has passed is never refused for overload, so a lane only gathers and sends.
+3. Points for a group that is at ease go ahead. No points wait for a group that is silent, or for a few that always lack credit.
+
+## What each step gained
+
+Each row is one run, on a machine that other work kept busy. Other changes landed between them, and raised the capacity from 2.5 M points/s to over 3.
+
+| Step | M distinct points/s, in each 5 s from 150% on | Timed out | Modest sender's longest wait |
+|---|---|--:|--:|
+| The door, with the old credit | 1.6 to 3.2 | Up to 2.2 M/s | 3.4 s, and 3 refused |
+| Credit counted by the clock | 2.5 to 3.6 | None | 0.79 s |
+| A span that follows spare time, with leads that stay | 2.3 to 3.0 | None | 0.47 s |
+| Credit by each router's own count; laggards apart | 3.3 to 4.0 | None | 0.39 s |
+
+**So the door alone did not help, and the credit was the larger fault.** I had expected the opposite. A leader granted its best 200 ms of *work*, and counted as work only the time in which it had an entry open.
+A full store spends much of its time elsewhere, while calls wait unread in its sockets. So the routers had seconds in flight, which no door can take back.
+
+## Credit
+
+| Rule | Outcome |
+|---|---|
+| The best of the last 16 spans of work | See above. It also never shrinks if all that is in flight is answered at once |
+| A fading sum by the clock, of which a router gets what the others leave | Right for one router. But the leader cannot see the others' unread calls. In the simulator each of five routers was granted nearly all, and goodput was 0.61 to 1.00 of capacity |
+| **A fading sum for each router, with a fifth dealt equally** | 0.91 to 1.10 on the same seeds. The leader no longer tracks what is in flight |
+
+- A span of 150 ms would shrink the credit without end if calls took longer for a reason that is no queue, such as a slow disk. A store then has time to spare, so that widens the span to 300 ms.
+- A router adds the wait for its own step. Without that, 60 routers on every second beat would never fill their credit in time.
+- The least credit was 48,000 points for each router. With 60 routers that is 26 s of a small store's work. It now falls with the root of their number, and as spare time does.
+
+## One slow group
+
+My first door let a request's points go ahead only to groups that used under half their credit. But a busy, healthy group uses more. Its points then waited with the slow group's, it stored less, and its credit shrank too.
+On separate machines one slow group of 30 held all the others to its pace. Senders with few connections made it worse, since each spent a second on a request that was mostly stored.
+
+A group that has lacked credit for about a second is now a laggard, while fewer than half are. Its points wait only with other laggards', and for 0.2 s once the rest have gone.
+In a test with one group of twelve at a third of its speed, the others got 55% of their points before, and get over 90% now.
+
+## Old points
+
+I deleted backfill's allowance, and had to bring a part of it back. Credit counts points, and a resent one can cost ten times a new one. With two thirds of the credit and nothing else, live points had a p99 of 540 ms beside a resend.
+A ramp now starts old points at 2,048, and doubles while calls stay within 40 ms of the quickest. Beside many live points it shrinks again, but never below an eighth of the credit. A shorter resend then gave 202 ms.
+That is the one place where the write path still infers from delay. A leader that counted each class's processor time could grant two credits, and would replace it. That needs a field in the answer.
+
+## Fairness
+
+| Order | Why not |
+|---|---|
+| Of arrival | A flood makes everyone wait until the limit |
+| Of recent use, as before | It has no ageing, so of two like senders one times out while the other is served at once |
+| A virtual clock | A request that is a fifth larger than the rest never gets in before its limit |
+
+A sender under a quarter of the typical use skips the queue, and may overdraw the credit. At first each such sender could triple it, and senders just under the bound used that up. The overdraft now grows as the use falls.
+
+## Memory
+
+All of a router's budgets for writes are parts of one. Twelve senders of 30 MB went to a router with 256 MiB, plain and compressed, in one run each.
+
+| Peak MiB | Lines | Bad lines | JSON | JSON with one long id |
+|---|--:|--:|--:|--:|
+| Before | 537 | 1,131 | 587 | 1,530 |
+| Budgets from the limit; a bit for each refused line; bounded readings | 259 | 273 | 265 | 234 |
+| The collector leaves room for the program; large uploads go in turn | 216 | 214 | 219 | 231 |
+
+## What went, and what remains
+
+Gone are the lanes' queues, orders and refusals, backfill's widening, outflow and backlog test, the senders' table and spare points, the delayed refusals, and the leader's count of what is in flight.
+The queue moved below the node, so every seed of the simulator runs it, and `TestGoodputHoldsThroughAnOverload` draws overloads.
+
+| What remains | Why |
+|---|---|
+| The queue, with its handicap and its workers for large bodies | A refusal before parsing is cheap, and a flood must not delay others |
+| The door, with its laggards | Whole requests, and one group's trouble stays its own |
+| Credit | It bounds the queue in the store |
+| The ramp | See above |
+| Silent and dead groups | A failover keeps its 3.5 s, and a dead group costs no wait |
+| `/v1/admit` | It is public, and [spares a full router the bodies](saturated-router.md) |
+| Memory for uploads | Stalled ones must give way |
+| [The beat, and the headcount](pools.md) | They save work, and refuse nothing |
+
+A body that is dropped for lack of memory gets its refusal when the others do. That does the work of the delayed refusals. I did not try it on a router whose link is the bottleneck.
