@@ -35,10 +35,11 @@ const (
 
 // peer is all that this node knows of one store.
 type peer struct {
-	route  route
-	tended bool          // a task is scouting the routes to the store
-	via    string        // the other router's address, which is set exactly while the route is detoured
-	usedAt time.Duration // when a call last wanted a route other than direct
+	route   route
+	tended  bool          // a task is scouting the routes to the store
+	via     string        // the other router's address, which is set exactly while the route is detoured
+	usedAt  time.Duration // when a call last wanted a route other than direct
+	checkAt time.Duration // when its connections may next be checked
 	timing
 }
 
@@ -96,6 +97,18 @@ func (h *PeerHealth) beginScouting(addr string, now time.Duration) bool {
 	}
 	p.route, p.tended, p.usedAt = scouting, true, now
 	return true
+}
+
+// beginCheck reports whether a check of the connections to a store is due, and then puts the next one off.
+func (h *PeerHealth) beginCheck(addr string, now, pause time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p := h.peer(addr)
+	due := !p.tended && now >= p.checkAt
+	if due {
+		p.checkAt = now + pause
+	}
+	return due
 }
 
 // ways lists the routes by which a store has answered in one round of scouting.

@@ -10,13 +10,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// There are two ways to ask who leads. A question for news is held by the member until it has some, so a search costs a message a second.
+// There are two ways to ask who leads. A question for news is held by the member until it has some, so a search costs next to nothing.
 // A poll is answered at once. It serves only to tell a leader that is slow from one that callers cannot reach, and may be left out.
 
 const (
 	// HoldFor is how long a member holds a question for news.
-	HoldFor    = time.Second
-	askTimeout = HoldFor + 500*time.Millisecond
+	HoldFor = 4 * time.Second
+	// askTimeout is how long an answer may take beyond that.
+	askTimeout = time.Second
 	// A member is polled once in pollPause, whether it has answered or not. So a leader that is merely far away gets polls as steadily
 	// as its followers do, and does not take itself for unreachable.
 	pollPause = 100 * time.Millisecond
@@ -71,8 +72,6 @@ type questions struct {
 	polledAt, askedAt time.Duration // when the last of each went
 	// open is set while the member has a question for news.
 	open bool
-	// ignored is set if the last one got no answer.
-	ignored bool
 }
 
 // pace spaces the questions of one kind.
@@ -94,7 +93,7 @@ func (p *pace) take(least, now time.Duration) bool {
 }
 
 // isIdle reports whether the next question would begin a new run.
-func (p *pace) isIdle(now time.Duration) bool { return p.nextAt == 0 || now > p.nextAt+askTimeout }
+func (p *pace) isIdle(now time.Duration) bool { return p.nextAt == 0 || now > p.nextAt+longestAskPause }
 
 // awaitLeader returns once some member is shown to lead a group, or after a timeout. failed has just refused a call, or not answered.
 func (c *Caller) awaitLeader(group timeline.GroupID, failed string, timeout time.Duration) {
@@ -131,8 +130,8 @@ func (c *Caller) leaveQuestion(group timeline.GroupID, member, doubted string) {
 	var due bool
 	view, now := c.view.View(), c.rt.Elapsed()
 	c.groups.question(group, member, func(q *questions) {
-		// One in HoldFor is free. Any more count as polls, and so do those to a member that has left the last unanswered.
-		isFree := q.news.isIdle(now-longestAskPause) || now >= q.askedAt+HoldFor && (!q.ignored || controlPause(view, group) > 0)
+		// One in a second is free, and any more count as polls.
+		isFree := q.news.nextAt == 0 || now >= q.askedAt+longestAskPause
 		due = !q.open && (isFree || now >= q.news.nextAt && c.mayPoll(view, group, member, now)) && q.news.take(askPause, now)
 		if due {
 			q.open, q.askedAt = true, now
@@ -169,13 +168,16 @@ func (c *Caller) mayPoll(view *cluster.View, group timeline.GroupID, member stri
 // ask puts a question. An answer that names the doubted member or an unheard one counts only if it is news, since followers go on
 // naming a leader for some time after it has failed.
 func (c *Caller) ask(member string, question Question) {
-	began := c.rt.Elapsed()
-	news, err := c.endpoint.Call(member, rpc.KindLeader, askTimeout, question.encode())
+	began, timeout := c.rt.Elapsed(), askTimeout
+	if question.Waits {
+		timeout += HoldFor
+	}
+	news, err := c.endpoint.Call(member, rpc.KindLeader, timeout, question.encode())
 	now, named := c.rt.Elapsed(), rpc.LeaderOf(err)
 	c.groups.question(question.Group, member, func(q *questions) {
 		asked := &q.polls
 		if question.Waits {
-			asked, q.open, q.ignored = &q.news, false, rpc.CodeOf(err) == rpc.Unavailable
+			asked, q.open = &q.news, false
 		}
 		if err == nil || named != "" {
 			asked.usefulAt = now

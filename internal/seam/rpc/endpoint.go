@@ -26,8 +26,13 @@ type Endpoint struct {
 	mu         sync.Mutex
 	lastCall   uint64
 	pending    map[uint64]*call
-	answeredAt map[string]time.Duration // by peer
+	answeredAt map[connection]time.Duration
 	onBroken   []func(peer string)
+}
+
+type connection struct {
+	peer string
+	bulk bool
 }
 
 // call is a Question that waits for its Answer. Whoever takes it out of pending sets its outcome.
@@ -44,7 +49,7 @@ type call struct {
 func NewEndpoint(rt sched.Runtime, net Network) *Endpoint {
 	// Call numbers start at random, so that a late answer to this node's previous process matches no
 	// call of this one.
-	e := &Endpoint{rt: rt, net: net, beat: NewBeat(rt), lastCall: rt.Rand(), pending: map[uint64]*call{}, answeredAt: map[string]time.Duration{}}
+	e := &Endpoint{rt: rt, net: net, beat: NewBeat(rt), lastCall: rt.Rand(), pending: map[uint64]*call{}, answeredAt: map[connection]time.Duration{}}
 	for kind := range TimedKinds {
 		e.times[kind] = new(CallTimes)
 	}
@@ -103,9 +108,18 @@ func (e *Endpoint) Called() uint64 { return e.called.Load() }
 // AnsweredAt returns the elapsed time at which a peer's last answer came on its main connection, or 0. Even one that came too late
 // for its call shows that the peer is only slow.
 func (e *Endpoint) AnsweredAt(addr string) time.Duration {
+	return e.lastAnswer(connection{addr, false})
+}
+
+// BulkAnsweredAt is AnsweredAt for the bulk connection.
+func (e *Endpoint) BulkAnsweredAt(addr string) time.Duration {
+	return e.lastAnswer(connection{addr, true})
+}
+
+func (e *Endpoint) lastAnswer(on connection) time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.answeredAt[addr]
+	return e.answeredAt[on]
 }
 
 // Handle sets the handler for a kind. The handler runs on the connection's reader, or on the caller's task if
@@ -225,9 +239,9 @@ type receiver Endpoint
 func (r *receiver) Receive(from string, header Header, body []byte) {
 	e := (*Endpoint)(r)
 	e.beat.follow(header)
-	if header.Role == Answer && header.Code != Unavailable && !header.Kind.Bulk() {
+	if header.Role == Answer && header.Code != Unavailable {
 		e.mu.Lock()
-		e.answeredAt[from] = e.rt.Elapsed()
+		e.answeredAt[connection{from, header.Kind.Bulk()}] = e.rt.Elapsed()
 		e.mu.Unlock()
 	}
 	switch {
