@@ -89,7 +89,11 @@ func (a Admin) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) {
 	if req.RequestID == "" {
 		req.RequestID = a.newRequestID()
 	}
-	return command[cluster.ChangeResult](a, rpc.KindChange, req)
+	if a.agent.View().Format < cluster.FormatOrders {
+		return command[cluster.ChangeResult](a, rpc.KindChange, req)
+	}
+	a.sender.Ticket = a.agent.NewTicket(cluster.Ticket{}) // It serves only to withdraw the call, so control need not confirm it.
+	return decide[cluster.ChangeResult](a, rpc.KindChange, req)
 }
 
 // newRequestID returns an id for a request that has none, so that a retry does not take effect twice.

@@ -33,6 +33,8 @@ func stale(since string) error {
 	return rpc.Errorf(rpc.Stale, "nothing was done, because %s since this request's ticket was taken", since)
 }
 
+var errWithdrawn = stale("routers have given up waiting for control")
+
 // checkIssuer refuses a ticket that does not come from this history of control, or whose call has been withdrawn.
 func checkIssuer(view *cluster.View, ticket cluster.Ticket) error {
 	switch {
@@ -42,7 +44,7 @@ func checkIssuer(view *cluster.View, ticket cluster.Ticket) error {
 	case !ticket.Confirmed || ticket.Incarnation != view.Incarnation:
 		return stale("control has come back")
 	case view.Orders.MayBeWithdrawn(ticket):
-		return stale("routers have given up waiting for control")
+		return errWithdrawn
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ const (
 var errNotFormed = rpc.Errorf(rpc.Failed, "the cluster is not formed yet; run `wattshed init`")
 
 // change makes one scheme of an operator's request, or finds the one that the request made before.
-func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult, err error) {
+func (l *leader) change(ticket cluster.Ticket, req cluster.ChangeRequest) (result cluster.ChangeResult, err error) {
 	if len(req.RequestID) > maxRequestID {
 		return result, rpc.Errorf(rpc.Invalid, "request_id is longer than %d bytes", maxRequestID)
 	}
@@ -55,6 +55,9 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 		if found {
 			result, err = repeatAnswer(earlier, asked)
 			return err
+		}
+		if ticket.ID != 0 && d.view.Orders.MayBeWithdrawn(ticket) {
+			return errWithdrawn
 		}
 		l.mu.Lock()
 		scheme, err := l.planner.Resolve(d.view, req.Changes)

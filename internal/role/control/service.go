@@ -69,7 +69,7 @@ func (s *Service) Start() {
 	handle(s, rpc.KindWithdraw, (*leader).withdraw)
 	handle(s, rpc.KindBackupNews, (*leader).hearOfBackup)
 	handle(s, rpc.KindLoad, (*leader).load)
-	handle(s, rpc.KindChange, (*leader).change)
+	handleOrder(s, rpc.KindChange, (*leader).change)
 	handle(s, rpc.KindBackdate, backdate)
 	handle(s, rpc.KindPlan, (*leader).plan)
 	handleOrder(s, rpc.KindRetire, (*leader).retire)

@@ -390,3 +390,27 @@ func TestDisksFromBeforeADeleteUploadNoPointsUntilItIsDropped(test *testing.T) {
 		}
 	}, func(s *cluster.Settings) { s.LateWindow, s.ColdBucket = time.Minute, 30*time.Second })
 }
+
+func TestAnAttemptAtASchemeThatArrivesAfterItsWithdrawalDoesNothing(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router, leader := t.with(cluster.Router)[0], t.controlLeader()
+		agent := router.node.Agent
+		ticket, before := agent.NewTicket(cluster.Ticket{}), agent.View().Timeline
+		ticket.Call = 7
+		late := member.Ticketed[cluster.ChangeRequest]{Ticket: ticket, Request: cluster.ChangeRequest{
+			RequestID: "split", Changes: []cluster.Change{{Split: before.Current()[0].ID, At: []string{"a"}}},
+		}}
+		order := func(kind rpc.Kind, request any) error {
+			return t.ask(router, func() error {
+				_, err := rpc.OrderJSON[struct{}](agent.Endpoint, leader.Addr, kind, 5*time.Second, request, "")
+				return err
+			})
+		}
+		t.check("the withdrawal", order(rpc.KindWithdraw, ticket.Call))
+		if err := order(rpc.KindChange, late); rpc.CodeOf(err) != rpc.Stale {
+			test.Errorf("the late attempt gets %v", err)
+		}
+		late.Ticket.Call++
+		t.check("another call", order(rpc.KindChange, late))
+	})
+}
