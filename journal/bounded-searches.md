@@ -43,6 +43,8 @@ At a restart of all, control's worst second still grew with the nodes, since eac
 
 What is left at 600 is each node's first contact: its mark and its first view. Control's busiest member used 22% of its core over the ten seconds.
 
+A read that waits now only has its own two connections pinged, and asks no other router unless a ping fails. Questions are held for 4 s, where it was 1 s at first. By count that saves a full store with 60 routers 270 packets a second. In a surge past capacity on 15 stores, three seeds showed no gain in goodput from those two: 216, 187 and 226 thousand points a second, for 219, 184 and 223.
+
 ## A wrong guess
 
 Held questions and the budgets alone mended the large cluster, and did nothing for a full store: its polls stayed at 400 packets a second, since every late answer looked like silence. Noting late answers mended that.
