@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -258,4 +259,23 @@ func TestAFloodLeavesRoomForMetersThatLeaveAGroupWithOneMemberLeft(test *testing
 			t.Fail(errors.New("an honest new meter is refused"))
 		}
 	}, func(s *cluster.Settings) { s.Autopilot = false })
+}
+
+// holdsNoRequests fails while some node counts memory for a read, or for a write that waits at a store. Cold scans are kept for a while.
+func (t *trial) holdsNoRequests() error {
+	for _, h := range t.hosts {
+		if !h.up() {
+			continue
+		}
+		budgets := slices.Concat(h.node.Agent.Memory.Pages.Stats(), h.node.Agent.Memory.Upkeep.Stats())
+		if h.readersMemory != nil {
+			budgets = append(budgets, h.readersMemory.Queries.Stats()...)
+		}
+		for _, b := range budgets {
+			if (b.Used > 0 || b.Waiting > 0) && !strings.HasPrefix(b.Name, "read_ahead") {
+				return fmt.Errorf("%s has %+v", h.Name, b)
+			}
+		}
+	}
+	return nil
 }

@@ -103,7 +103,7 @@ func runTrial(seed uint64, log io.Writer) outcome {
 		t.forgetful = seed >= firstForgetfulSeed && seed < firstRestfulSeed
 		t.moving = seed >= firstMovingSeed && seed < firstSluggishSeed
 		t.fronted = seed >= firstFrontedSeed && seed < firstMovingSeed
-		t.varied = seed%2 == 0
+		t.varied, t.crampedReaders = seed%2 == 0, seed%3 == 0
 		w.MaxBytesSent = maxBytesSent
 		defer func() { result.Fingerprint, result.Counts["MB sent"] = w.Fingerprint(), w.BytesSent/1e6 }()
 		if seed >= firstRuinousSeed {
@@ -117,6 +117,7 @@ func runTrial(seed uint64, log io.Writer) outcome {
 			t.serveSlowly()
 		}
 		t.recover()
+		t.await("giving back the memory of requests", time.Minute, t.holdsNoRequests)
 		t.counts["elections won at rest"] = t.wonAtRest
 		t.counts["seconds simulated"] = int(w.Elapsed().Seconds())
 	})
