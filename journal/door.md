@@ -47,6 +47,7 @@ On separate machines one slow group of 30 held all the others to its pace. Sende
 
 A group that has lacked credit for about a second is now a laggard, while fewer than half are. Its points wait only with other laggards', and for 0.2 s once the rest have gone.
 In a test with one group of twelve at a third of its speed, the others got 55% of their points before, and get over 90% now.
+A leader whose core is stolen answers in bursts, and looked like one failover after another, each with its hold of 3.5 s. The others then got 16%. So a second silence within 2 s counts as lagging.
 
 ## Old points
 

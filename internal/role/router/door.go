@@ -20,11 +20,6 @@ import (
 const (
 	// From its arrival, a write waits to be parsed for queuedFor, and for credit for heldFor. That leaves time to store it within 1.5 s.
 	queuedFor, heldFor = 850 * time.Millisecond, 1100 * time.Millisecond
-	// Once the rest of a request has gone ahead, its points for laggards wait only for laggardsHeldFor. Its sender may have
-	// no other connection for the next one.
-	laggardsHeldFor = 200 * time.Millisecond
-	// A lane lags once it has lacked credit in lagFrom of about the last lagMemory beats, and until that falls to lagUntil.
-	lagFrom, lagUntil, lagMemory = 0.7, 0.3, 20
 	// A group that has left its calls unanswered for silence is probably choosing a leader. Waits for it do not count, but a write is
 	// parsed within longestQueued, and its points are sent at least lastChance before its deadline.
 	silence, longestQueued, lastChance = 500 * time.Millisecond, 3 * time.Second, 200 * time.Millisecond
@@ -61,53 +56,6 @@ type waiter struct {
 	deadline time.Duration // the request's
 	splitAt  time.Duration // when its first postings went ahead, if split is set
 	split    bool
-}
-
-// A demand is what the door knows of one class's need for a lane's credit.
-type demand struct {
-	wanted bool    // requests wait for it
-	lack   float64 // the part of the last beats in which there was none
-	lags   bool
-}
-
-// A company is the postings of a request that wait for each other.
-type company uint8
-
-const (
-	usual   company = iota
-	laggard         // for the groups that lag, while those are few
-	silent          // each goes by itself
-	companies
-)
-
-func (d *door) companyOf(p posting, now time.Duration) company {
-	switch c := p.first.class; {
-	case p.to.isSilent(now):
-		return silent
-	case p.to.demands[c].lags && 2*d.laggards[c] < len(d.router.layout.Load().serving):
-		return laggard
-	}
-	return usual
-}
-
-// findLaggards is called once in each beat.
-func (d *door) findLaggards(lanes []*lane, now time.Duration) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.laggards = [classes]int{}
-	for _, l := range lanes {
-		for c := range classes {
-			demand := &l.demands[c]
-			demand.lack -= demand.lack / lagMemory
-			if demand.wanted && !l.bears(c, 1) && !l.isSilent(now) {
-				demand.lack += 1.0 / lagMemory
-			}
-			demand.lags = demand.lack > lagFrom || demand.lags && demand.lack > lagUntil
-			if demand.lags {
-				d.laggards[c]++
-			}
-		}
-	}
 }
 
 // mostFull reports whether requests of a class wait for most of the groups.

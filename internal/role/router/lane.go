@@ -33,8 +33,9 @@ type lane struct {
 	ramp ramp
 	// awaitedFrom is since when the lane has had calls and no answer. It is the highest time while it has no calls.
 	awaitedFrom atomic.Int64
-	// The door's lock guards demands.
-	demands [classes]demand
+	// The door's lock guards these.
+	demands  [classes]demand
+	muteness muteness
 
 	mu         sync.Mutex // taken before a request's
 	parcels    []*parcel  // that wait to be sent

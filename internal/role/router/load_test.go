@@ -157,9 +157,16 @@ func TestAnElectionUnderLoadRefusesNothing(t *testing.T) {
 }
 
 // The senders have few connections, and the healthy groups use most of their credit, as those of a busy store do.
-func TestALaggardHoldsUpNeitherTheOtherGroupsNorTheirSenders(t *testing.T) {
+func TestALaggardHoldsUpNeitherTheOtherGroupsNorTheirSenders(t *testing.T) { checkLaggard(t, 0) }
+
+// The laggard is silent for most of the time, as if it were choosing a leader.
+func TestALaggardThatAnswersInBurstsGetsNoFailoversHold(t *testing.T) {
+	checkLaggard(t, 1200*time.Millisecond)
+}
+
+func checkLaggard(t *testing.T, burstEvery time.Duration) {
 	simulate(t, 1, func(r *rig) {
-		const groups, perSecond, connections, warmUp, seconds = 12, 200, 120, 4, 4
+		const groups, perSecond, connections, warmUp, seconds = 12, 200, 120, 6, 6
 		const callTime = 120 * time.Millisecond
 		c := r.newCrowd(1, groups)
 		r.Router = c.routers[0]
@@ -170,7 +177,9 @@ func TestALaggardHoldsUpNeitherTheOtherGroupsNorTheirSenders(t *testing.T) {
 			if g == 1 {
 				rate /= 3
 				laggardFree = max(laggardFree, r.Elapsed()) + time.Second*time.Duration(points)/time.Duration(rate)
-				r.Sleep(laggardFree - r.Elapsed())
+				if r.Sleep(laggardFree - r.Elapsed()); burstEvery > 0 {
+					r.Sleep(burstEvery - r.Elapsed().Abs()%burstEvery)
+				}
 			} else {
 				r.Sleep(callTime)
 			}
@@ -186,7 +195,7 @@ func TestALaggardHoldsUpNeitherTheOtherGroupsNorTheirSenders(t *testing.T) {
 			r.Go(func() { p.write(r, string(c.scattered(5*groups))) })
 			r.Sleep(time.Second / perSecond)
 		}
-		if all := perSecond * 5 * seconds; stored[2] < all*9/10 || stored[1] < all/3*9/10 {
+		if all := perSecond * 5 * seconds; stored[2] < all*9/10 || burstEvery == 0 && stored[1] < all/3*9/10 {
 			t.Errorf("of %d points for each group, these were stored: %v", all, stored)
 		}
 		r.Sleep(10 * time.Second)
