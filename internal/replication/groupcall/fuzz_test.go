@@ -17,3 +17,13 @@ func FuzzOpenGroupCall(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadQuestion(f *testing.F) {
+	f.Add(Question{Group: 7, Waits: true, Doubted: "s1:7086"}.encode())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		q, ok := ReadQuestion(body)
+		if again, _ := ReadQuestion(q.encode()); ok && again != q {
+			t.Fatalf("%x was read as %+v, and then as %+v", body, q, again)
+		}
+	})
+}

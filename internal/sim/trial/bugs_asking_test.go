@@ -11,7 +11,7 @@ var askingBugs = []bug{
 	{"an order leaves a backup listed", directed(trialFolder, "TestABackupThatIsCalledWholeHasWhatOrdersDestroyedMeanwhile"), []edit{
 		{"role/control/backups.go", "if deletes || shortens {", "if deletes && shortens {"},
 	}},
-	{"a sweep frees the name of an unanswered upload", directed(trialFolder, "TestAnUploadThatGotNoAnswerLeavesNoErasedValue"), []edit{
+	{"a sweep frees the name of an unanswered upload", directed("storage/cold", "TestOnlyAFlaggedBlankOutlastsTheWindow"), []edit{
 		{"storage/cold/listing.go", "l.flagged[name] = true", "l.flagged[name] = false"},
 	}},
 	{"a dead leader's names stay free", directed(trialFolder, "TestTheUploadOfALeaderThatDiedLeavesNoErasedValue"), []edit{

@@ -69,6 +69,7 @@ func TestAnUploadThatGotNoAnswerLeavesNoErasedValue(t *testing.T) {
 			return true
 		})
 		p.requireRefused(arrive)
+		p.requireFlag()
 		p.requireNoBlankAfter(10 * time.Minute)
 	}, expiredSoon)
 }
@@ -86,6 +87,7 @@ func TestTheUploadOfALeaderThatDiedLeavesNoErasedValue(t *testing.T) {
 					return false
 				}).machine.CutPower()
 				p.requireRefused(arrive)
+				p.requireFlag()
 			}, expiredSoon)
 		})
 	}
@@ -102,6 +104,17 @@ func (p *poster) requireRefused(arrive func() error) {
 		err := arrive()
 		p.require(errors.Is(err, bucket.ErrExists) && len(p.search()) == 0, "the late upload got %v, and erased values are in %v", err, p.search())
 	}
+}
+
+// requireFlag fails unless some summary's name stays taken for good, and not only while a signature lasts.
+func (p *poster) requireFlag() {
+	found := p.cold.Objects.List("", func(name string, _ int64) error {
+		if strings.HasSuffix(name, ".sum.000000.late") {
+			return objstore.ErrFound
+		}
+		return nil
+	})
+	p.require(found != nil, "no name has a flag")
 }
 
 func (p *poster) requireNoBlankAfter(wait time.Duration) {

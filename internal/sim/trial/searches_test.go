@@ -1,9 +1,11 @@
 package trial
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/test/breadth"
@@ -43,4 +45,30 @@ func TestNoFaultFloodsANodeWithPackets(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAFollowerHoldsAQuestionUntilTheLeadChanges(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router, group, leader := t.with(cluster.Router)[0], t.groupOf(t.meters[0]), t.leaderOf(t.meters[0])
+		follower := t.where(func(h *host) bool { return h.Has(cluster.Store) && h != leader })[0]
+		askForNews := func() (news []byte, took time.Duration) {
+			began := t.Elapsed()
+			_ = t.ask(router, func() (err error) { // No news is an error.
+				question := append(binary.LittleEndian.AppendUint32(nil, uint32(group.ID)), 2)
+				news, err = router.node.Agent.Endpoint.Call(follower.Addr, rpc.KindLeader, 10*time.Second, question, []byte(leader.Addr))
+				return err
+			})
+			return news, t.Elapsed() - began
+		}
+		if news, took := askForNews(); len(news) > 0 || took < 4*time.Second || took > 5*time.Second {
+			test.Errorf("with no election, the answer after %v is %q", took, news)
+		}
+		t.Go(func() {
+			t.Sleep(time.Second)
+			t.takeDown(leader, true)
+		})
+		if news, took := askForNews(); len(news) == 0 || string(news) == leader.Addr || took < time.Second || took > 2*time.Second {
+			test.Errorf("with an election after a second, the answer after %v is %q", took, news)
+		}
+	})
 }

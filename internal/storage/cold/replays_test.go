@@ -1,9 +1,13 @@
 package cold
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -15,5 +19,39 @@ func TestANameIsFreedOnlyOnceItsUploadIsTooOldToReplay(t *testing.T) {
 		if r.below > 0 && age < objstore.ReplayWindow || age > objstore.ReplayWindow+5*time.Minute {
 			t.Fatalf("at minute %d, names are free up to those of minute %d", minute, r.below)
 		}
+	}
+}
+
+func TestOnlyAFlaggedBlankOutlastsTheWindow(t *testing.T) {
+	t.Parallel()
+	r := coldtest.New(t, time.Second)
+	r.Config, r.Interval = cluster.DefaultSettings(), int64(time.Minute)
+	r.Config.Fields, r.Config.HotRetention = []string{"load"}, time.Hour
+	r.Config.ColdRetention = 30 * day
+	l, k := newLeader(r)
+	blanks := func() (names []string) {
+		_ = r.Objects.List("", func(name string, size int64) error { // It cannot fail.
+			if o, ok := objstore.ParseName(name); ok && size == 0 && !o.Manifest {
+				names = append(names, name)
+			}
+			return nil
+		})
+		return names
+	}
+	// A new leader cannot tell how old an object is.
+	for ; len(blanks()) < 2; k = k.tier.NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil) {
+		if r.MustRun(k, 30*time.Minute, time.Minute); r.Elapsed() > day {
+			t.Fatal("no sweep has left blanks")
+		}
+	}
+	flagged, plain := blanks()[0], blanks()[1]
+	if err := r.Objects.PutNew(flagged+".late", nil); err != nil {
+		t.Fatal(err)
+	}
+	if r.MustRun(k, 30*time.Minute, time.Minute); !slices.Contains(blanks(), plain) {
+		t.Error("a blank went within the window")
+	}
+	if r.MustRun(k, 5*time.Hour, time.Minute); slices.Contains(blanks(), plain) || !slices.Contains(blanks(), flagged) {
+		t.Errorf("after five hours the blanks are %v; of the first two, only %s has a flag", blanks(), flagged)
 	}
 }
