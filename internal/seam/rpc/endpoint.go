@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -83,9 +84,11 @@ const strangerText = " belongs to another cluster, or to another copy of this on
 // FromStranger reports whether a call was refused because the two nodes have joined different clusters.
 func FromStranger(err error) bool { return err != nil && strings.HasSuffix(err.Error(), strangerText) }
 
-// NoListener reports whether a call failed because the machine at its address said that nothing listens there.
+// NoListener reports whether a call failed because the machine at its address said that nothing listens there. An answer that
+// tells of another refused connection does not count, since its sender has got the call.
 func NoListener(err error) bool {
-	return err != nil && strings.HasSuffix(err.Error(), syscall.ECONNREFUSED.Error())
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.noListener
 }
 
 func (k Kind) openToNewcomers() bool {
@@ -162,7 +165,7 @@ type Review func(waited time.Duration) time.Duration
 func (e *Endpoint) CallWhile(addr string, kind Kind, timeout time.Duration, review Review, body ...[]byte) ([]byte, error) {
 	return e.call(&call{peer: addr, kind: kind}, timeout, review, func(id uint64) {
 		if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
-			e.finish(id, nil, nil, &Error{CodeOf(err), err.Error()})
+			e.finish(id, nil, nil, &Error{Code: CodeOf(err), Detail: err.Error(), noListener: errors.Is(err, syscall.ECONNREFUSED)})
 		}
 	})
 }
@@ -248,7 +251,7 @@ func (r *receiver) Receive(from string, header Header, body []byte) {
 	case header.Role != Answer:
 		e.deliver(&Request{From: from, Body: body, header: header})
 	case header.Code != 0:
-		e.finish(header.Call, header.Sender, nil, &Error{header.Code, string(body)})
+		e.finish(header.Call, header.Sender, nil, &Error{Code: header.Code, Detail: string(body)})
 	default:
 		e.finish(header.Call, header.Sender, body, nil)
 	}
@@ -286,7 +289,8 @@ func (r *receiver) Broken(peer string, bulk bool, cause error) {
 	e.mu.Unlock()
 	slices.Sort(lost)
 	for _, id := range lost {
-		e.finish(id, nil, nil, Errorf(Unavailable, "no connection to %s: %v", peer, cause))
+		detail := fmt.Sprintf("no connection to %s: %v", peer, cause)
+		e.finish(id, nil, nil, &Error{Code: Unavailable, Detail: detail, noListener: errors.Is(cause, syscall.ECONNREFUSED)})
 	}
 	for i := 0; i < len(notices) && !bulk; i++ {
 		notices[i](peer)

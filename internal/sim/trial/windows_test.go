@@ -153,7 +153,7 @@ func TestWindowsAndLabelledRowsAreRightThroughCutoversImportsAndFaults(t *testin
 					switch {
 					case s.Chance(0.1):
 						g.relabel()
-					case s.Chance(0.1):
+					case s.Chance(0.1): //nolint:gocritic // Each case draws anew.
 						g.checkLabelledRows()
 					case g.checkWindows():
 						answered++

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -216,5 +217,24 @@ func benchmarkCall(b *testing.B, config *tls.Config) {
 				}
 			})
 		}
+	}
+}
+
+func TestOnlyARefusalOfTheCallsOwnConnectionShowsNoListener(t *testing.T) {
+	a, b := pair(t, nil)
+	closed, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	nobody := closed.Addr().String()
+	closed.Close()
+	b.HandleBlocking(rpc.KindWrite, func(*rpc.Request) ([]byte, error) { return b.Call(nobody, rpc.KindWrite, patience) })
+	for range 2 { // The second fails before it is sent.
+		if _, err := a.Call(nobody, rpc.KindWrite, patience); !rpc.NoListener(err) {
+			t.Errorf("a refused call fails with %v", err)
+		}
+	}
+	if _, err := a.Call(b.Addr(), rpc.KindWrite, patience); rpc.CodeOf(err) != rpc.Unavailable || rpc.NoListener(err) {
+		t.Errorf("a node that answers passes for one that does not run: %v", err)
 	}
 }
