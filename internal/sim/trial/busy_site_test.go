@@ -130,11 +130,11 @@ func (b *busySite) costs(h *host) sim.Costs {
 // second counts the whole seconds since the census began.
 func (b *busySite) second() int { return int((b.Elapsed() - b.began) / time.Second) }
 
-// cutZone cuts off a zone in which control's leader is not.
-func (b *busySite) cutZone() (mend func()) {
+// cutZone cuts off a zone in which control's leader is not, and returns its name.
+func (b *busySite) cutZone() (zone string, mend func()) {
 	leader := b.controlLeader()
-	zone := b.where(func(h *host) bool { return h.Has(cluster.Control) && h != leader })[0].Zone
-	return b.sever(b.where(func(h *host) bool { return h.Zone == zone }), b.where(func(h *host) bool { return h.Zone != zone }))
+	zone = b.where(func(h *host) bool { return h.Has(cluster.Control) && h != leader })[0].Zone
+	return zone, b.sever(b.where(func(h *host) bool { return h.Zone == zone }), b.where(func(h *host) bool { return h.Zone != zone }))
 }
 
 // stopAll kills every node, and lets them start again after a time.

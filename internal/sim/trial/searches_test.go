@@ -22,7 +22,7 @@ func TestNoFaultFloodsANodeWithPackets(t *testing.T) {
 	err := sim.Run(*firstSeed, func(w *sim.World) {
 		b := newBusySite(w, busyPlan{stores: 72, routers: 18, senders: 3000, requests: 9, scattered: true}, nil)
 		b.pass("warming up", 4)
-		mend := b.cutZone()
+		_, mend := b.cutZone()
 		phases := []phase{b.pass("cut", 6)}
 		mend()
 		phases = append(phases, b.pass("return", 6))
