@@ -11,7 +11,7 @@ import (
 
 func (r *Reader) census(ctx context.Context, p plan.Plan, of plan.Census) (*Answer, error) {
 	p.Skip = plan.Only(0)
-	s := &survey{report: reportOfSilence, unheard: true, since: of.Since, overdue: of.Overdue}
+	s := &survey{report: reportOfSilence, unheard: true, since: of.Since}
 	return r.open(ctx, p, program{op: opNewest, group: plan.Group{By: p.By}, survey: s})
 }
 

@@ -32,12 +32,17 @@ func (r *Reader) newSurvey(q *plan.Plan, p program, deadline sched.Deadline) (*s
 		return nil, nil
 	}
 	s, view := new(*cmp.Or(p.survey, &survey{})), r.agent.View()
-	s.atEnd = s.atEnd || p.op == opNewest && s.report != reportOfWindows
+	switch {
+	case s.moment.isFixed():
+	case p.op == opNewest && s.report != reportOfWindows:
+		s.moment = atEnd
+	case q.Throughout:
+		s.moment = throughout
+	}
 	s.at = min(cmp.Or(s.labelsBefore, q.To)-1, r.now())
-	s.throughout = q.Throughout
-	s.labelsRows = len(p.group.By) > 0 && !s.isReport()
 	namesLabels := q.TestsLabels() || len(p.group.By) > 0
-	usesFacts := (s.report == reportOfEnergy || s.overdue) && view.Settings.ColdURL != ""
+	census, _ := q.Reduce.(plan.Census)
+	usesFacts := (s.report == reportOfEnergy || census.Overdue) && view.Settings.ColdURL != ""
 	if namesLabels || usesFacts {
 		current, err := r.currentLabels(namesLabels, min(pageTimeout, deadline.Left()))
 		if err != nil {

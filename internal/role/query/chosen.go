@@ -159,7 +159,7 @@ func (s surveySource) ColdSummaries(sel point.Selector) point.Cursor[point.Summa
 		sel.Flows, sel.Steps = true, s.stepOrRest
 	case s.survey.report == reportOfEnergy:
 		sel.Flows, sel.Steps = true, nil
-	case sel.Steps == nil || s.survey.atEnd || s.survey.labels.Object == "":
+	case sel.Steps == nil || s.survey.moment.isFixed() || s.survey.labels.Object == "":
 	case !s.listed || len(s.cuts) > maxCuts:
 		sel.Steps = nil
 	case len(s.cuts) > 0:
@@ -208,7 +208,7 @@ func (p *pager) chosen(source cursor) cursor {
 
 // keyed makes a key that of the pager, and of its rows if they carry their labels.
 func (p *pager) keyed(rows *Rows, key []byte) *Rows {
-	if p.key = key; p.req.survey.labelsRows {
+	if p.key = key; p.req.survey.labelsRows() {
 		rows.Labels = key
 	}
 	return rows

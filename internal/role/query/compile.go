@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
@@ -20,7 +21,7 @@ type program struct {
 
 // Run opens the answer to a plan. An error with the code rpc.Invalid blames the plan.
 func (r *Reader) Run(ctx context.Context, p plan.Plan) (*Answer, error) {
-	if err := checkShape(&p); err != nil {
+	if err := checkShape(&p, len(r.View().Settings.Fields)); err != nil {
 		return nil, err
 	}
 	dropsNoRow := len(p.Tests) == 0 && p.Keep == nil && p.Order == nil
@@ -50,25 +51,31 @@ func (r *Reader) Run(ctx context.Context, p plan.Plan) (*Answer, error) {
 }
 
 // checkShape refuses a plan whose parts do not go together.
-func checkShape(p *plan.Plan) error {
+func checkShape(p *plan.Plan, fields int) error {
 	_, summary := p.Reduce.(plan.Summary)
 	_, last := p.Reduce.(plan.Last)
 	_, ids := p.Reduce.(plan.IDs)
 	_, changes := p.Reduce.(plan.Changes)
-	_, windows := p.Reduce.(plan.Windows)
-	_, outside := p.Keep.(plan.Outside)
+	w, windows := p.Reduce.(plan.Windows)
+	_, thinned := p.Reduce.(plan.LastOfSteps)
+	band, outside := p.Keep.(plan.Outside)
 	_, before := p.Keep.(plan.Before)
 	carriesLabels := p.Reduce == nil || last || windows
+	columns := (point.FirstFields(fields) &^ p.Skip).Len()
 	fault := ""
 	switch {
 	case outside && !summary, before && !last:
 		fault = "its condition does not suit its rows"
+	case outside && band.Field >= columns, p.Order != nil && p.Order.Field >= columns, windows && w.Field >= fields:
+		fault = "it names a field that its rows lack"
 	case p.Order != nil && (!summary || p.Limit <= 0):
 		fault = "only a summary with a limit has an order"
 	case p.Limit > 0 && p.Order == nil && !last && !ids:
 		fault = "a limit needs an order, or one row for each meter"
 	case p.ByMeter && len(p.By) > 0 && !carriesLabels:
 		fault = "only points, last rows and windows have both a meter and labels"
+	case thinned && len(p.By) > 0:
+		fault = "the last points of steps have no labels"
 	case changes && len(p.Tests)+len(p.By) > 0:
 		fault = "the change feed chooses meters only by a list or a prefix"
 	default:

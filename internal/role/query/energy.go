@@ -35,7 +35,7 @@ func (r *Reader) energy(ctx context.Context, q plan.Plan, of plan.Energy) (*Answ
 	if err != nil {
 		return nil, err
 	}
-	s.byMeter, s.perHour = q.ByMeter, of.PerHour
+	s.byMeter = q.ByMeter
 	return r.openEnergy(ctx, q, of.Field, q.Group, s)
 }
 
@@ -47,7 +47,8 @@ func (r *Reader) energySurvey(field int, hold time.Duration) (*survey, error) {
 		return nil, errOldView
 	}
 	name := settings.Fields[field]
-	s := &survey{report: reportOfEnergy, since: view.Horizon(), older: view.Format < cluster.FormatSteps}
+	s := &survey{report: reportOfEnergy, since: view.Horizon()}
+	s.older = view.Format < cluster.FormatSteps
 	s.terms = energy.Terms{
 		Kind: settings.FieldKinds[name], First: cmp.Or(settings.FirstKinds[name], settings.FieldKinds[name]),
 		Hold: cmp.Or(hold, max(DefaultHold, settings.ColdBucket)), Bucket: settings.ColdBucket, OwnHolds: hold == 0,
@@ -225,13 +226,14 @@ func (b *energyBooks) rows(meter []byte) cursor {
 func (b *energyBooks) appendRow(r *Rows, sum *energyCell, step point.Span) {
 	// An amount of a power is in value-seconds, and any other in the field's own unit.
 	length, power := float64(uint64(step.To-step.From)), b.survey.terms.Kind.Quantity.IsPower()
+	asked, _ := b.answer.plan.Reduce.(plan.Energy)
 	times, per := 1.0, float64(time.Hour)
 	switch {
-	case !power && b.survey.perHour:
+	case !power && asked.PerHour:
 		times, per = time.Hour.Seconds(), length
 	case !power:
 		per = float64(time.Second)
-	case b.survey.perHour:
+	case asked.PerHour:
 		per = length
 	}
 	if b.survey.older && sum.Estimated {

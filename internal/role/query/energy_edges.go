@@ -66,7 +66,7 @@ func (r *Reader) reportsOften(ctx context.Context, q plan.Plan, margin int64) bo
 	const sample = 8
 	var often, all int
 	q.From, q.To, q.Wanted, q.Memory, q.Timeout = q.From-margin, q.From, sample, 0, min(downTimeout, cmp.Or(q.Timeout, DefaultTimeout))
-	r.eachRow(ctx, q, program{op: opSumByMeter, survey: &survey{atEnd: true, labelsBefore: q.To}}, func(sum *Rows) bool {
+	r.eachRow(ctx, q, program{op: opSumByMeter, survey: &survey{choice: choice{moment: atEnd}, errand: errand{labelsBefore: q.To}}}, func(sum *Rows) bool {
 		f := &sum.Fields[0]
 		often, all = often+int(flag(f.Counts[0] > energy.Guard, 1)), all+1
 		return all < sample
@@ -213,11 +213,12 @@ func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeou
 	for _, c := range accounts {
 		q.Meters = append(q.Meters, string(c.meter))
 	}
-	s := &survey{report: reportOfEnergy, named: q.Meters, terms: b.survey.terms, outskirts: func(meter []byte, rest *energy.Remainder) {
+	s := &survey{report: reportOfEnergy, metering: metering{terms: b.survey.terms}, errand: errand{named: q.Meters}}
+	s.outskirts = func(meter []byte, rest *energy.Remainder) {
 		if i, asked := slices.BinarySearch(q.Meters, string(meter)); asked {
 			accounts[i].rest.Merge(rest)
 		}
-	}}
+	}
 	a, err := b.answer.reader.open(b.answer.inner(), q, program{op: opSumByMeter, survey: s})
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ func (r *Reader) nameSilentMeters(ctx context.Context, q plan.Plan, s *survey) {
 		return
 	}
 	q.Wanted, q.Memory, q.Timeout = 0, 0, min(pageTimeout, cmp.Or(q.Timeout, DefaultTimeout))
-	listing := &survey{atEnd: true, throughRange: true, since: max(0, q.From), labelsBefore: q.To}
+	listing := &survey{choice: choice{moment: upToEnd}, since: max(0, q.From), errand: errand{labelsBefore: q.To}}
 	// The report finds a meter by any reading in its reach.
 	from, to := around(point.Span{From: q.From, To: q.To}, int64(s.terms.Hold), int64(s.terms.Hold))
 	bucket := int64(s.terms.Bucket)

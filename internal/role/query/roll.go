@@ -133,11 +133,11 @@ func (r *roll) call(meter []byte, history []labels.Row) bool {
 	if r.stays, r.keys = r.stays[:0], r.keys[:0]; !s.choosesID(meter) {
 		return false
 	}
-	if s.atEnd {
+	if s.moment.isFixed() {
 		row := rowAt(history, s.at)
 		r.labelled = !row.Blank
 		r.addStay(row, s.span.From, s.span.To)
-		for i := len(history) - 1; i >= 0 && s.throughRange && len(r.stays) == 0; i-- {
+		for i := len(history) - 1; i >= 0 && s.moment == upToEnd && len(r.stays) == 0; i-- {
 			if change := history[i].From; s.since < change && change <= s.at {
 				r.addStay(rowAt(history[:i], change), s.span.From, s.span.To)
 			}
@@ -182,7 +182,7 @@ func (r *roll) addStay(row *labels.Row, from, to int64) {
 		return
 	}
 	passes := r.passesAll || r.survey.choosesLabels(row)
-	if !passes && !r.survey.throughout {
+	if !passes && r.survey.moment != throughout {
 		return
 	}
 	start := len(r.keys)

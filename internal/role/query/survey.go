@@ -12,59 +12,73 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
-// A survey is the part of a request that chooses meters by their labels, or asks for a report. A report adds up many meters on the
-// stores, into one cell for each step and each combination of labels. docs/formats/query.md describes both.
+// A survey is what a request has of its plan's filter and groups, and of a reduction that is a report. A report adds up many meters on
+// the stores, into one cell for each step and each combination of labels. docs/formats/labels.md describes its bytes.
 type survey struct {
+	choice
+	// by has the places of the labels that make a row's key. Rows that are no report's carry that beside their meter.
+	by []int
+	// unheard asks for a row at the time Never for each chosen meter that has labels, and no point.
+	unheard bool
+	// span is the time that the survey counts.
+	span point.Span
+
+	report report
+	// byMeter keeps a report's meters apart.
+	byMeter bool
+	// since is, in a census, the time since which a silent meter has had no point. For energy, it is a time from which there are no readings yet.
+	since int64
+	// facts are of the same moment as the labels, in a report of energy or a census of overdue meters.
+	facts factSources
+	metering
+	windowing *windowing
+
+	holdings
+	errand
+}
+
+// choice is a plan's filter, by the places that its labels have in one version.
+type choice struct {
 	// labels is the version that the whole answer uses.
 	labels labels.Version
 	match  labels.Match
-	// facts are those of the same moment, in a report of energy or in a census that has overdue set. That is not sent.
-	facts   factSources
-	overdue bool
-	// If atEnd is set, each meter counts throughout with the labels that it has at the time in the field at.
-	atEnd bool
-	at    int64
-	// If throughRange is set too, a meter is chosen by any labels that it has had from since up to then.
-	throughRange bool
-	// contains is a text that the ids must have.
+	// contains is a text that the ids must have, and tests are those that neither it nor match can hold.
 	contains string
-	// tests are those that neither match nor contains can hold.
-	tests []textTest
-	// throughout chooses all the time of a meter that is chosen at any.
-	throughout bool
-	// labelsRows has each run of a meter's rows carry its labels in by.
-	labelsRows bool
-	// unheard asks for a row at the time Never for each chosen meter that has labels, and no point.
-	unheard bool
+	tests    []textTest
+	moment   moment
+	// at is the end of the range, or the present if that is earlier.
+	at int64
+}
 
-	report report
-	// A report's rows are grouped by the labels with the indexes in by, or by meter if byMeter is set.
-	by      []int
-	byMeter bool
-	// span is the time that the survey counts. A report of energy reads more time than that, in all its groups.
-	span, read point.Span
-	// A report of energy has terms, and a census a time since which a silent meter has had no point.
-	// For energy, since is a time from which there are no readings yet.
-	terms     energy.Terms
-	since     int64
-	windowing *windowing
-	// older is set if a report of energy is in the form of cluster format 4.
+// moment says whose labels a choice tests.
+type moment uint8
+
+// The numbers are sent, and a store of cluster format 4 takes any but 0 for atEnd.
+const (
+	ofEachRow moment = 0
+	// atEnd counts a meter throughout with the labels that it has at the time in the field at.
+	atEnd moment = 1
+	// upToEnd is like atEnd, but any labels that it has had from the survey's since on will do.
+	upToEnd moment = 3
+	// throughout gives each row its own labels, and chooses all the rows of a meter that passes at any time.
+	throughout moment = 4
+)
+
+func (m moment) isFixed() bool { return m == atEnd || m == upToEnd }
+
+// metering is the part of a survey that a report of energy has.
+type metering struct {
+	terms energy.Terms
+	// read is the time that it reads in all its groups, which is more than its span.
+	read point.Span
+	// older is set if it is in the form of cluster format 4.
 	older bool
-	// margins are how far before and after its span a report of energy reads every meter. They are not sent.
-	margins [2]int64
-	// hourly lets a report of energy read the cold tier's hours.
+	// hourly lets it read the cold tier's hours.
 	hourly bool
-	// perHour has the router divide the energy by each row's hours. It is not sent.
-	perHour bool
-	// named has, in order, the meters that a register's report looks for though they have no reading near its range. The router joins
-	// those. They are all of the query's unless namesSilent is set, and unlisted is set if some may be missing. None of this is sent.
-	named                 []string
-	namesSilent, unlisted bool
-	// labelsBefore, unless it is 0, is the end of the range in the meaning of atEnd. It is not sent.
-	labelsBefore int64
-	// outskirts takes what is left of each meter in the place of any rows, if the report only serves another. It is not sent.
-	outskirts func(meter []byte, rest *energy.Remainder)
+}
 
+// holdings say which of the answer's meters the group has had, and when others had them.
+type holdings struct {
 	// owned are the ranges of ids of the group's partitions. foreign are the other groups' partitions that overlap
 	// those ranges, in order of first id.
 	owned   []point.KeyRange
@@ -74,6 +88,20 @@ type survey struct {
 	home []rectangle
 	// recent are those of the owned ids that a census's group has had from its pivot on.
 	recent []point.KeyRange
+}
+
+// errand is what only the router knows of a report of energy, and of the reads that serve one. It is not sent.
+type errand struct {
+	// margins are how far before and after its span the report reads every meter.
+	margins [2]int64
+	// named has, in order, the meters that a register's report looks for though they have no reading near its range. The router joins
+	// those. They are all of the query's unless namesSilent is set, and unlisted is set if some may be missing.
+	named                 []string
+	namesSilent, unlisted bool
+	// labelsBefore, unless it is 0, is the end of the range in the meaning of atEnd.
+	labelsBefore int64
+	// outskirts takes what is left of each meter in the place of any rows, if the report only serves another.
+	outskirts func(meter []byte, rest *energy.Remainder)
 }
 
 // rectangle is some ids over some time.
@@ -107,9 +135,12 @@ func (s *survey) keepsMetersWhole() bool {
 // narrows reports whether only meters that have labels are chosen.
 func (s *survey) narrows() bool { return s != nil && !s.choosesLabels(&unlabelled) }
 
+// labelsRows reports whether each run of a meter's rows carries its key.
+func (s *survey) labelsRows() bool { return len(s.by) > 0 && s.report == noReport }
+
 // isExtended reports whether the survey has anything that only stores of cluster.FormatPlans know.
 func (s *survey) isExtended() bool {
-	return len(s.tests) > 0 || s.throughout || s.labelsRows || s.windowing != nil
+	return len(s.tests) > 0 || s.moment == throughout || s.labelsRows() || s.windowing != nil
 }
 
 // forGroup returns the survey to send to one group. all are the partitions that the answer touches, and own the group's
@@ -152,14 +183,11 @@ func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span)
 	return &part
 }
 
-// labelsThroughRange is sent as a bit beside atEnd, so a store of cluster format 4 takes the labels at the end.
-const labelsThroughRange = 2
-
 func (s *survey) append(dst []byte) []byte {
 	if s == nil {
 		return dst
 	}
-	dst = appendInts(dst, int64(s.report), flag(s.atEnd, 1)|flag(s.throughRange, labelsThroughRange), flag(s.unheard, 1), flag(s.byMeter, 1), flag(s.hourly, 1))
+	dst = appendInts(dst, int64(s.report), int64(s.moment), flag(s.unheard, 1), flag(s.byMeter, 1), flag(s.hourly, 1))
 	dst = appendInts(dst, s.at, s.span.From, s.span.To, int64(s.terms.Hold), s.since, s.labels.Bytes)
 	dst = appendText(appendText(appendText(appendText(dst, s.labels.Object), s.labels.Source), s.contains), s.terms.Kind.String())
 	for _, values := range s.match {
@@ -193,7 +221,7 @@ func (s *survey) append(dst []byte) []byte {
 		dst = appendInts(dst, flag(s.terms.OwnHolds, 1), flag(s.terms.OnlyBreaks, 1), s.read.From, s.read.To)
 	}
 	if s.isExtended() {
-		dst = appendTests(appendInts(dst, flag(s.throughout, 1), flag(s.labelsRows, 1)), s.tests)
+		dst = appendTests(dst, s.tests)
 	}
 	if s.windowing != nil {
 		dst = s.windowing.append(dst)
@@ -207,8 +235,7 @@ func (p *parser) survey() *survey {
 		return nil
 	}
 	s := &survey{report: report(p.Int())}
-	when := p.Int()
-	s.atEnd, s.throughRange = when != 0, when&labelsThroughRange != 0
+	s.moment = moment(p.Int())
 	s.unheard, s.byMeter, s.hourly = p.Int() != 0, p.Int() != 0, p.Int() != 0
 	s.at, s.span.From, s.span.To, s.terms.Hold, s.since, s.labels.Bytes = p.Int(), p.Int(), p.Int(), time.Duration(p.Int()), p.Int(), p.Int()
 	s.labels.Object, s.labels.Source, s.contains = string(p.text()), string(p.text()), string(p.text())
@@ -241,7 +268,6 @@ func (p *parser) survey() *survey {
 		s.terms.OwnHolds, s.terms.OnlyBreaks, s.read = p.Int() != 0, p.Int() != 0, point.Span{From: p.Int(), To: p.Int()}
 	}
 	if len(p.Rest) > 0 {
-		s.throughout, s.labelsRows = p.Int() != 0, p.Int() != 0
 		s.tests = p.tests()
 	}
 	if s.report == reportOfWindows {
@@ -260,13 +286,13 @@ func (r *request) stepsAndSurveyFit() bool {
 		return false
 	case s.hourly && s.report != reportOfEnergy:
 		return false
-	case s.labelsRows && (s.isReport() || r.op.stepped()):
+	case s.labelsRows() && r.op.stepped():
 		return false
 	case s.report == noReport:
 		return covered
 	case s.report == reportOfWindows:
 		scans := r.op == opNewest || r.op == opSumByMeter
-		return scans && covered && r.fields() == 1 && !s.unheard && !s.atEnd && s.windowing.isSound() && s.windowing.groupLabels <= len(s.by)
+		return scans && covered && r.fields() == 1 && !s.unheard && !s.moment.isFixed() && s.windowing.isSound() && s.windowing.groupLabels <= len(s.by)
 	case s.report == reportOfSilence:
 		return s.unheard
 	case r.op != opSumByMeter || !r.steps.covers(s.span.From, s.span.To-1) || s.span.From >= s.span.To:

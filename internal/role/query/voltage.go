@@ -20,7 +20,7 @@ func (r *Reader) voltage(ctx context.Context, q plan.Plan, of plan.Voltage) (*An
 	q.Skip = plan.Only(of.Field)
 	p := program{op: opSumByMeter, group: plan.Group{Step: voltageWindow, ByMeter: true}}
 	if q.TestsLabels() {
-		p.survey = &survey{atEnd: true}
+		p.survey = &survey{choice: choice{moment: atEnd}}
 	}
 	a, err := r.open(ctx, q, p)
 	if err != nil {
