@@ -3,8 +3,15 @@ package query_test
 import (
 	"testing"
 
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 func TestAPlanWhosePartsDoNotGoTogetherIsRefused(t *testing.T) {
@@ -43,5 +50,23 @@ func TestFurtherTestsOnlyNarrowAPlan(t *testing.T) {
 	sameRows(t, "a second list", rowsOf(t, n.reader, own.Where(plan.Is("feeder", "F2", "F3"))), rowsOf(t, n.reader, everything.Where(plan.Is("feeder", "F2"))))
 	if rows := rowsOf(t, n.reader, own.Where(plan.Is("feeder"))); len(rows) > 0 || len(rowsOf(t, n.reader, own)) == 0 {
 		t.Errorf("an empty list chose %d rows", len(rows))
+	}
+}
+
+func TestAMeterWithAThousandSeriesOfEveryWindowIsRefused(t *testing.T) {
+	var points []querytest.Point
+	var rows []querytest.LabelRow
+	for i := range int64(1000) {
+		points = append(points, querytest.Point{Meter: "a", Time: begin + i*bucket, Values: querytest.Values(1, 2, 3)})
+		rows = append(rows, querytest.LabelRow{Meter: "a", From: begin + i*bucket, Values: []string{fmt.Sprint(i)}})
+	}
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 1, ids), points)
+	c.ImportLabels([]string{"feeder"}, rows)
+	w := plan.Windows{First: begin + 1000*bucket, Count: 10_000, Step: time.Second, Reach: 24 * time.Hour, Function: plan.LastValue}
+	for _, byMeter := range []bool{true, false} {
+		_, err := countRows(query.NewReader(sched.Real{}, c).Run(t.Context(), plan.Plan{}.Grouped(plan.Group{ByMeter: byMeter, By: []string{"feeder"}}, w)))
+		if rpc.CodeOf(err) != rpc.Invalid {
+			t.Errorf("by meter %v, it gave %v", byMeter, err)
+		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	maxWindows, maxWindowPoints = 1 << 14, 1 << 18
 	// windowPointBytes is what each of those takes, in lists that grow by doubling.
 	windowPointBytes = 40
+	// maxNoteBytes bounds what a page has of one meter, whose labels may have changed thousands of times.
+	maxNoteBytes = 4 << 20
 	// maxOverlap bounds how many windows may add up one point, and so the work between two pauses.
 	maxOverlap = 64
 )

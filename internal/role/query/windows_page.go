@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 
+	"cmp"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/windows"
@@ -107,20 +109,26 @@ func (w *windowsPage) endMeter() error {
 		}
 	}
 	if away := w.absences.of(w.id); len(w.points.Times) > 0 && len(away) > 0 {
-		if note := w.notePartials(away); len(note) > 0 {
-			w.addNote(noteOfPartials, w.id, note)
-		}
-		return nil
+		w.notePartials(away)
+		return w.sendNote(noteOfPartials)
 	}
 	if err := w.evaluate(); err != nil {
 		return err
 	}
 	w.work += int64(len(w.samples))
-	if len(w.note) > 0 {
-		w.addNote(noteOfSamples, w.id, w.note)
-	}
 	w.grid.account()
-	return w.grid.grant()
+	return cmp.Or(w.sendNote(noteOfSamples), w.grid.grant())
+}
+
+// sendNote adds that of the meter in hand to the page, if it has one.
+func (w *windowsPage) sendNote(kind byte) error {
+	if len(w.note) > maxNoteBytes {
+		return errManyRows
+	}
+	if len(w.note) > 0 {
+		w.addNote(kind, w.id, w.note)
+	}
+	return nil
 }
 
 // evaluate puts the samples of the meter in hand into the cells, or into the note.
@@ -139,7 +147,9 @@ func (w *windowsPage) evaluate() (err error) {
 		if w.Function == plan.Current && !w.hasAllPoints(stays[0]) {
 			w.samples = currentIn(w.samples, stays)
 		}
-		w.keep(w.id, stays[0].key)
+		if w.keep(w.id, stays[0].key); len(w.note) > maxNoteBytes || w.grid.memory > maxGridBytes {
+			return errManyRows
+		}
 	}
 	return nil
 }
@@ -214,7 +224,7 @@ func (w *windowsPage) reread() error {
 
 // notePartials encodes what the group has of each series of the meter in hand, each partial after its key. A current value is
 // the meter's last in any group, so one that is not chosen is sent too, with no count.
-func (w *windowsPage) notePartials(away []point.Span) []byte {
+func (w *windowsPage) notePartials(away []point.Span) {
 	w.note = w.note[:0]
 	if w.Function == plan.Current {
 		w.partials = w.points.Partials(w.partials[:0], &w.Windows, away)
@@ -227,13 +237,15 @@ func (w *windowsPage) notePartials(away []point.Span) []byte {
 			}
 			w.note = p.Append(appendText(w.note, key), &w.Windows)
 		}
-		return w.note
+		return
 	}
 	for stays := range seriesOf(w.roll.stays) {
 		w.partials = w.pointsOf(stays).Partials(w.partials[:0], &w.Windows, away)
 		for _, p := range w.partials {
 			w.note = p.Append(appendText(w.note, stays[0].key), &w.Windows)
 		}
+		if len(w.note) > maxNoteBytes {
+			return
+		}
 	}
-	return w.note
 }
