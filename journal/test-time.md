@@ -50,6 +50,27 @@ I hoped for a faster simulator, but its profile is flat: the largest part is all
 That was not enough. On an empty cache, compiling, vetting and linking take about 500 CPU-seconds of the 1,200 that two cores have in ten minutes. Go does much of it twice,
 since the command is built with a profile and the other packages are not. So a plain run takes a share of the seeds and sizes, and CI takes them all.
 
+## From half an hour to a quarter
+
+The plain run had grown to 25 to 30 minutes again. `go test` runs two packages at a time on two cores, so it takes the time to compile, plus half of the packages' own times.
+
+| Part, on two cores | Before | After | How |
+|---|--:|--:|---|
+| Compiling and linking, on an empty cache | 407 s | 191 s | `-pgo=off -vet=off`. The command's profile had everything compiled twice, and CI vets anyway. The two were not timed apart |
+| The simulator's package | 1,047 s | 259 s | 10 seeds in place of 14, and no directed test of over 1.4 s |
+| All other packages | 1,449 s | 763 s | Without the longest tests of each |
+
+The packages' earlier times are from a busy machine, and are too high by perhaps a fifth. The later ones are from one run on quiet cores, in two halves that took 336 and 294 s with their linking.
+That makes 12 to 14 minutes in all. The whole command was not timed in one piece.
+
+The simulator's 550 directed tests run one at a time, since each takes over `crypto/rand`. No few of them were to blame: the dearest took 18 s of 831.
+
+| Option | Verdict |
+|---|---|
+| `FullOnly` in each long test | 260 edits, after which `-run` would skip the very test that it names |
+| `go test -p 4` | Tests of real processes fail when two cores are overloaded. Not tried |
+| One list, which `TestMain` turns into `-skip` | Chosen. A run with `-run` or `-race` ignores it, so CI runs all that it ran before. The price is that a plain run does not print what it leaves out |
+
 ## A test that failed now and then
 
 `TestColdDataLeavesTheDisksOfRestingReplicasOnTime` runs at a tenth of the ages, and allows 13 s. The replicas that apply the log drop a point after 9.5 s. The resting one

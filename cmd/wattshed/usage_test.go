@@ -13,9 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
-func TestMain(m *testing.M) { localtest.Main(m) }
+func TestMain(m *testing.M) {
+	breadth.LeaveOutLong()
+	localtest.Main(m)
+}
 
 // expect runs a command line in this process, checks its exit status and that it prints each of the
 // parts, and returns what it printed.

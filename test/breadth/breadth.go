@@ -1,5 +1,5 @@
 // Package breadth says how wide the tests cast their net. A plain `go test` runs a share of the seeds and sizes, and fits
-// two cores. With WATTSHED_TEST_FULL=1, as in CI, it runs them all. No limit or check differs between the two.
+// two cores. It leaves out the tests in long.txt. With WATTSHED_TEST_FULL=1, as in CI, it runs them all. No limit or check differs between the two.
 package breadth
 
 import (

@@ -20,11 +20,15 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/seam/ports"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 const maxTakenPorts = 100
 
-func TestMain(m *testing.M) { localtest.Main(m) }
+func TestMain(m *testing.M) {
+	breadth.LeaveOutLong()
+	localtest.Main(m)
+}
 
 // site is a folder and a loopback host of a test's own, so that its ports are free.
 type site struct {

@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 const (
@@ -31,6 +32,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	breadth.LeaveOutLong()
 	if ledger := os.Getenv(ledgerVariable); ledger != "" {
 		fmt.Fprintln(os.Stderr, consume(ledger, os.Args[1], os.Args[2:]))
 		os.Exit(1)

@@ -13,9 +13,13 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
-func TestMain(m *testing.M) { localtest.Main(m) }
+func TestMain(m *testing.M) {
+	breadth.LeaveOutLong()
+	localtest.Main(m)
+}
 
 // The page's month stands for the days around now. Meter a is exchanged, b has a low voltage, and c has gone dark.
 func TestTheThreeJobsWorkAsWritten(t *testing.T) {

@@ -18,11 +18,15 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 var pictures = flag.String("pictures", "", "folder for screenshots")
 
-func TestMain(m *testing.M) { localtest.Main(m) }
+func TestMain(m *testing.M) {
+	breadth.LeaveOutLong()
+	localtest.Main(m)
+}
 
 // markup is a meter id that would run a script if the page ever took it for HTML.
 const markup = "<img/src/onerror=alert(1)>"

@@ -32,7 +32,7 @@ var (
 
 const (
 	// The other kinds of trial have their numbers for fullSeeds, and keep that proportion.
-	plainSeeds, fullSeeds = 14, 200
+	plainSeeds, fullSeeds = 10, 200
 	// The seeds that are left would make shardsPerCore processes for each core. Few waste less on warming up, and many share better.
 	shardsPerCore = 4
 	maxShardSeeds = 16
@@ -42,6 +42,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	breadth.LeaveOutLong()
 	flag.Parse()
 	debug.SetGCPercent(300) // A simulation makes much garbage and keeps little.
 	switch {

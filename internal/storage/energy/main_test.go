@@ -1,0 +1,12 @@
+package energy
+
+import (
+	"testing"
+
+	"github.com/veltra-grid/wattshed/test/breadth"
+)
+
+func TestMain(m *testing.M) {
+	breadth.LeaveOutLong()
+	m.Run()
+}
