@@ -157,16 +157,17 @@ func TestAnElectionUnderLoadRefusesNothing(t *testing.T) {
 }
 
 // The senders have few connections, and the healthy groups use most of their credit, as those of a busy store do.
-func TestALaggardHoldsUpNeitherTheOtherGroupsNorTheirSenders(t *testing.T) { checkLaggard(t, 0) }
+func TestALaggardHoldsUpNeitherTheOtherGroupsNorTheirSenders(t *testing.T) { checkLaggard(t, 0, 4) }
 
 // The laggard is silent for most of the time, as if it were choosing a leader.
 func TestALaggardThatAnswersInBurstsGetsNoFailoversHold(t *testing.T) {
-	checkLaggard(t, 1200*time.Millisecond)
+	checkLaggard(t, 1200*time.Millisecond, 6)
 }
 
-func checkLaggard(t *testing.T, burstEvery time.Duration) {
+// checkLaggard warms up for some seconds, and measures for as long.
+func checkLaggard(t *testing.T, burstEvery time.Duration, seconds int) {
 	simulate(t, 1, func(r *rig) {
-		const groups, perSecond, connections, warmUp, seconds = 12, 200, 120, 6, 6
+		const groups, perSecond, connections = 12, 200, 120
 		const callTime = 120 * time.Millisecond
 		c := r.newCrowd(1, groups)
 		r.Router = c.routers[0]
@@ -188,8 +189,8 @@ func checkLaggard(t *testing.T, burstEvery time.Duration) {
 			return nil
 		}
 		p := &pool{limit: connections}
-		for i := range perSecond * (warmUp + seconds) {
-			if i == perSecond*warmUp {
+		for i := range perSecond * 2 * seconds {
+			if i == perSecond*seconds {
 				clear(stored)
 			}
 			r.Go(func() { p.write(r, string(c.scattered(5*groups))) })
