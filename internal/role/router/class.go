@@ -35,15 +35,17 @@ func (r *Router) classAt(age, now time.Duration) class {
 	return live
 }
 
-// guessClass judges a body by its first and last lines. That decides only how long it waits to be parsed.
-func (r *Router) guessClass(lines []byte, unit, now time.Duration) class {
+// guessClass judges a body by its first and last lines, and also returns the age of live ones. That decides only how long it waits.
+func (r *Router) guessClass(lines []byte, unit, now time.Duration) (_ class, age time.Duration) {
 	newest, found := lineproto.NewerEnd(lines, unit)
-	switch view := r.agent.View(); {
+	view := r.agent.View()
+	switch age = time.Duration(view.Clock.Now() - newest); {
 	case !found || !view.Formed():
-		return live
+		return live, 0
 	case newest < view.Oldest():
-		return late
-	default:
-		return r.classAt(time.Duration(view.Clock.Now()-newest), now)
+		return late, 0
+	case r.classAt(age, now) == backfill:
+		return backfill, 0
 	}
+	return live, min(max(age, 0), freshAge)
 }

@@ -202,3 +202,33 @@ func checkLaggard(t *testing.T, burstEvery time.Duration, seconds int) {
 		r.Sleep(10 * time.Second)
 	})
 }
+
+// The fleet takes nine tenths of the groups' time, and each of its batches is repeated by itself until it is stored.
+func TestFreshPointsPassTheRepeatsOfThoseThatAStallHeldUp(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const perSecond, points, stall, recovered, length = 90, 300, 4 * time.Second, 7 * time.Second, 10 * time.Second
+		r.limit(100 * points / 3)
+		begin, slowest := r.Elapsed(), time.Duration(0)
+		requests := perSecond * int(length/time.Second)
+		_ = sched.Parallel(r.World, requests, requests, func(i int) error {
+			due := time.Second * time.Duration(i) / perSecond
+			r.Sleep(due)
+			body := r.lines(points, "amx", 0)
+			if due < stall {
+				r.Sleep(stall - due + r.Between(0, time.Second))
+			}
+			for ; r.Elapsed() < begin+length; r.Sleep(r.Between(0, time.Second)) {
+				if result, _ := r.write(body); len(result.Refused) == 0 {
+					break
+				}
+			}
+			if due > recovered {
+				slowest = max(slowest, r.Elapsed()-begin-due)
+			}
+			return nil
+		})
+		if slowest > time.Second {
+			t.Errorf("a fresh batch took %v", slowest)
+		}
+	})
+}

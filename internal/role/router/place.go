@@ -8,6 +8,9 @@ import (
 
 // In order of arrival, a flood would make everyone wait until the limit. In order of use alone, the heavier of two like senders
 // would never be served. So a write counts as having come later, by a handicap that follows its sender's recent use.
+//
+// The handicap also grows with the age of its points. Otherwise, once live points were refused, their repeats would keep the
+// next ones waiting too, for as long as they count as live.
 
 const (
 	// typicalHandicap is that of a sender with the typical use. One that uses half of that passes every such write that still waits.
@@ -36,7 +39,7 @@ type fairness struct {
 }
 
 // place returns that of a write which has waited since some time, given what its sender had used before.
-func (f *fairness) place(since time.Duration, cost int64, used float64) place {
+func (f *fairness) place(since, age time.Duration, cost int64, used float64) place {
 	own := float64(cost)
 	f.weight += own
 	f.costs += own * own
@@ -44,7 +47,7 @@ func (f *fairness) place(since time.Duration, cost int64, used float64) place {
 	use := used + min(own, f.costs/f.weight)
 	f.uses += own * use
 	ratio := min(use*f.weight/f.uses, 1000)
-	return place{since + time.Duration(ratio*float64(typicalHandicap)), ratio}
+	return place{since + time.Duration(ratio*float64(typicalHandicap+age)), ratio}
 }
 
 func (f *fairness) fade() {

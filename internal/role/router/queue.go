@@ -61,7 +61,7 @@ func (q *queue) push(now time.Duration, writes ...*Write) {
 	defer q.mu.Unlock()
 	for _, w := range writes {
 		w.charged = w.Cost + requestCost
-		w.place = q.fairness[w.class].place(w.since, w.charged, w.Sender.charge(w.class, w.charged, now))
+		w.place = q.fairness[w.class].place(w.since, w.age, w.charged, w.Sender.charge(w.class, w.charged, now))
 		c := q.crewOf(w)
 		heap.Push(&c.waiting[w.class], w)
 		c.load += w.charged
@@ -176,7 +176,7 @@ func (q *queue) take(c *crew, finished int64) *Write {
 }
 
 // weigh unpacks a write, charges its sender the real cost, and reports whether to parse it now. A sender that opens a new
-// connection for each write escapes the charge, so one that costs far more than was guessed, or is not live, is queued again.
+// connection for each write escapes the charge, so one that costs far more than was guessed, or has older points, is queued again.
 func (q *queue) weigh(w *Write, c *crew) bool {
 	r, guess, wasPacked := q.router, w.Cost, w.Packed
 	began := r.rt.Elapsed()
@@ -188,9 +188,10 @@ func (q *queue) weigh(w *Write, c *crew) bool {
 	w.Cost = max(w.Cost, lineCost*int64(bytes.Count(w.Lines, []byte{'\n'})))
 	class := w.class
 	if wasPacked && w.weighed {
-		class = r.guessClass(w.Lines, w.Unit, now)
+		class, w.age = r.guessClass(w.Lines, w.Unit, now)
 	}
-	again := sound && (w.Packed || class != w.class || w.Cost > max(misjudged*guess, workerShare))
+	jumpedQueue := class != w.class || wasPacked && w.age > queuedFor && r.door.pressed()
+	again := sound && (w.Packed || jumpedQueue || w.Cost > max(misjudged*guess, workerShare))
 	switch {
 	case again:
 		q.charge(w, -w.charged, now)

@@ -24,6 +24,7 @@ type Write struct {
 	since   time.Duration // when its wait began, which leaves out its own unpacking
 	weighed bool          // its Cost has been measured
 	class   class
+	age     time.Duration // of its points, if they are live
 	place   place
 	charged int64 // to its Sender
 	counted int64 // in stock
@@ -81,9 +82,10 @@ func (r *Router) Offer(writes ...*Write) {
 	now := r.rt.Elapsed()
 	r.askedAt.Store(int64(now))
 	for _, w := range writes {
-		w.arrived, w.since, w.weighed, w.class = now, now, false, live
+		w.arrived, w.since, w.weighed = now, now, false
+		w.class, w.age = live, 0
 		if !w.Packed {
-			w.class = r.guessClass(w.Lines, w.Unit, now)
+			w.class, w.age = r.guessClass(w.Lines, w.Unit, now)
 		}
 		if r.rhythm.arrive(w.Sender, w.Cost, now) {
 			r.spareCalls.Store(int64(callsPerBeat * r.cores))
