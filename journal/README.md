@@ -57,6 +57,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [choosing-witnesses](choosing-witnesses.md) | Which waits of the in-sync rule were needless? |
 | [collectors](collectors.md) | What small requests still cost |
 | [failing-disks](failing-disks.md) | Repair that does not need the failing disk |
+| [reads-in-turn](reads-in-turn.md) | Single meters beside lists and streams, and who pays for fetching |
 | [fair-reads](fair-reads.md) | One queue for reads, and all stores at once |
 | [giving-way](giving-way.md) | A store that half fails |
 | [lost-94](lost-94.md) | An audit that missed 94 points |

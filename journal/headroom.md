@@ -12,3 +12,8 @@ Each node reports what its cores did in the last two minutes, by class, from the
 | A heatwave multiplies it by 1.5 | A quarter of the fleet triples, and the autopilot spreads that |
 | Over 90% is too much | Leads move below 10% of spare time |
 | It is no health problem | A cluster that serves all its load is healthy. The metric allows an alert |
+
+## Checked against the event
+
+In the simulator, with six stores and three routers in three zones, the busiest store was 67% busy. Status said 61%, since its average included the idle start, and foretold 92% for both events.
+That store then took 96% in the heatwave, and 97% without a zone. It has not been checked on real machines, where a message costs less for each point as the load grows.

@@ -33,7 +33,7 @@ A shorter retention would then have made days of work overdue at once, taken hal
 **Quotas.** Go rounds a container's quota up, and to at least two cores, so the quota is read from the control group. Jobs that can wait stop at 85% of it, since the kernel would otherwise stop live writes too. That has unit tests, and was not run in a container.
 
 **Memory is a tree** whose parts may add up to more than their parent, each with a floor. It has one mutex, taken once for a request or a page. The hot tier is measured each second, and caches give way to it.
-I first made every budget proportional to the limit. On a machine of 125 GB a store then read 3.9 GB ahead, which made streams stall for longer, so reads stop at 1 GiB.
+I first made every budget proportional to the limit. On a machine of 125 GB a store then held 3.9 GB, most of it read ahead, and streams stalled for longer, so reads stop at 1 GiB.
 
 ## What remains
 

@@ -23,7 +23,7 @@ def work(site: Site) -> dict[str, float]:
 
 
 def case() -> tuple[bool, str]:
-    program = os.environ.get("READERS", DIR + "/readers")
+    program = os.environ.get("PROGRAM", DIR + "/readers")
     if not os.path.exists(program):
         subprocess.run(["go", "build", "-C", Path(__file__).parent, "-o", program], check=True)
     limit = {"GOMEMLIMIT": os.environ.get("MEMORY", "4GiB")}

@@ -305,7 +305,8 @@ func TestABusyBucketIsWaitedForAndOneThatHangsIsNot(t *testing.T) {
 	c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
 	for _, busy := range []bool{true, false} {
 		simulated(t, c, func(w *sim.World, _ *query.Reader) {
-			held, most := 0, 0
+			held, most, memory := 0, 0, admit.NewMemory(w, 1<<30, true, false)
+			c.Stores.Within(memory)
 			c.OnColdScan = func(sel point.Selector) {
 				held += sel.ReadAhead
 				most = max(most, held)
@@ -329,7 +330,7 @@ func TestABusyBucketIsWaitedForAndOneThatHangsIsNot(t *testing.T) {
 				}
 				return nil
 			})
-			if most > 192<<20 {
+			if most > 192<<20 || int64(most) > memory.Pages.Ceiling() {
 				t.Errorf("the scans held %d MiB", most>>20)
 			}
 		})

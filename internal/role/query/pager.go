@@ -173,6 +173,10 @@ func (p *pager) pause() error {
 		had += time.Duration(p.fetching.Load())
 	}
 	p.work = max(p.work, int64(had/workTime/4))
+	if p.pauseAt == 0 && p.req.large && p.envelope.spent > 0 {
+		// If its cold scan was not kept, the next page's may not be either. So it goes on for as long as it took to begin.
+		p.req.work = max(p.req.work, min(int(p.work+int64(had/workTime)), p.askedWork))
+	}
 	p.pauseAt = p.work + pauseWork
 	p.late = p.req.large && p.job.Ran()+p.waited >= p.mostTime
 	return p.stopped()

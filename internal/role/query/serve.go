@@ -72,7 +72,7 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	}
 	req.sel.Stopped, req.large = c.stopped, c.envelope.large
 	if req.large {
-		req.work = min(req.work, c.fairWork())
+		c.askedWork, req.work = req.work, min(req.work, c.fairWork())
 	}
 	job := c.beginJob()
 	defer job.End()

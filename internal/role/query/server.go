@@ -73,7 +73,7 @@ func NewServer(rt sched.Runtime, scheduler *admit.Scheduler) *Server {
 // Within has the Server take its memory from that of a process. It must be called before the first call.
 func (s *Server) Within(memory *admit.Memory) {
 	s.sums = memory.Pages.Part("sums", 0, 0.4)
-	ahead := memory.Pages.Part("read_ahead", memory.Pages.FloorShare(), 0.27)
+	ahead := memory.Pages.Part("read_ahead", memory.Pages.FloorShare(), 0.6)
 	s.coldScans.few.budget = ahead.Part("few", ahead.FloorShare()/4, 1)
 	s.coldScans.many.budget = ahead.Part("many", 0, 0.75)
 	s.labelStore = newLabelStore(s.rt, memory.Caches)
@@ -86,6 +86,7 @@ type Call struct {
 	admitted     time.Duration
 	place        int64  // its rank in any queue; the lowest goes first
 	turns        *turns // nil if it needs none
+	askedWork    int    // what its request allows, before fairWork
 	hasTurn      bool
 	abandoned    atomic.Bool
 	fetching     atomic.Int64 // the processor time of its reads from the cold store
