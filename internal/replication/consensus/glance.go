@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Each call asks a replica whether it leads. If that took the lock, a holder that lost its core for a moment would have every connection's
@@ -20,9 +22,19 @@ type posture struct {
 	machine              Machine
 	leader               uint64
 	leads                uint64 // see Replica.Leads
+	term                 uint64 // in which it is leading, or 0
 	leading, replaying   bool
+	paralysed            bool
 	isolated, readable   bool
 	resting, doubtsAnAck bool
+}
+
+// counts are published after the glance, since they change too often to be part of it.
+type counts struct {
+	last, commit, applied atomic.Uint64 // indexes of the log
+	asked, led            atomic.Uint64 // see rounds
+	// A leader's reads wait on applying for applied, and on confirming for the rounds. Both also tell of a new glance.
+	applying, confirming sched.Watch
 }
 
 // replicaLock is the lock of a Replica.
@@ -36,18 +48,38 @@ func (l *replicaLock) Unlock() {
 	defer l.Mutex.Unlock()
 	r := l.r
 	now := posture{
-		machine: r.machine, leader: r.leader, leading: r.leading, replaying: r.leading && r.replaying(), isolated: r.isolated,
+		machine: r.machine, leader: r.leader, leading: r.leading, replaying: r.leading && r.replaying(), isolated: r.isolated, paralysed: r.paralysed,
 		readable: r.established() && (r.applied >= r.hard.Commit || r.applied+1 != r.stuckBefore),
 		resting:  r.resting() || r.copier.copying, doubtsAnAck: r.lastAcks.doubted.Index != 0,
+	}
+	if r.leading {
+		now.term = r.hard.Term
 	}
 	if r.established() {
 		now.leads = r.hard.Term
 	}
-	if last := r.glance.Load(); last == nil || last.posture != now || !sameLineage(last.lineage, r.lineage) {
+	last := r.glance.Load()
+	changed := last == nil || last.posture != now || !sameLineage(last.lineage, r.lineage)
+	if changed {
 		r.glance.Store(&glance{now, r.lineage})
 		r.placer.askers.review(r)
 	}
-	r.lastIndex.Store(r.log.last())
+	c := &r.counts
+	publish(&c.last, r.log.last())
+	publish(&c.commit, r.hard.Commit)
+	if applied := publish(&c.applied, r.applied); applied || changed {
+		c.applying.Changed()
+	}
+	if asked, led := publish(&c.asked, r.rounds.asked), publish(&c.led, r.rounds.ledRound); asked || led || changed {
+		c.confirming.Changed()
+	}
+}
+
+func publish(count *atomic.Uint64, now uint64) (changed bool) {
+	if changed = count.Load() != now; changed {
+		count.Store(now)
+	}
+	return changed
 }
 
 // sameLineage relies on lineages never being changed in place.

@@ -263,9 +263,8 @@ func (h *Host) tickLoop() {
 		health := e.examine(in)
 		in.leads = leadHealth{}
 		for _, r := range h.Replicas() {
-			if in.leads = in.leads.with(r.tick(health)); in.leads.shifted {
-				health.settling = true
-			}
+			in.leads = in.leads.with(r.tick(health))
+			health.settling, health.shedding = health.settling || in.leads.shifted, health.shedding || in.leads.shed
 		}
 		h.flush()
 		if n%ticksPerChore == 0 {

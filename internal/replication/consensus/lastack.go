@@ -39,7 +39,7 @@ func (r *Replica) Lineage() durable.Lineage { return r.glance.Load().lineage }
 func (r *Replica) Admit(lastAck cluster.LastAck, read bool) error {
 	now, group := r.glance.Load(), r.host.group(r.Group)
 	serves := now.leading && !now.replaying && !now.doubtsAnAck && group != nil && len(group.Losses) == 0
-	if serves && (lastAck.Index == 0 || holds(r.lastIndex.Load(), now.lineage, lastAck.Stamp)) {
+	if serves && (lastAck.Index == 0 || holds(r.counts.last.Load(), now.lineage, lastAck.Stamp)) {
 		return nil
 	}
 	return r.admit(lastAck, read, true)

@@ -56,6 +56,7 @@ func TestWhoTakesAGroupFromANodeThatIsLate(t *testing.T) {
 		"the other has a little":                            {symptoms{}, symptoms{spare: 25, leads: serving}, 200 * ms, false},
 		"which is enough when callers wait long":            {symptoms{}, symptoms{spare: 25, leads: serving}, 500 * ms, true},
 		"the other has time, but less than the group takes": {symptoms{}, symptoms{spare: 35, leads: leadHealth{delay: 20 * ms, working: 1, load: 5}}, time.Second, false},
+		"which will do once the leader is far behind":       {symptoms{}, symptoms{spare: 35, leads: leadHealth{delay: 20 * ms, working: 1, load: 5}}, 2 * time.Second, true},
 		"the other has time, but is late":                   {symptoms{}, symptoms{spare: 40, leads: leadHealth{delay: 1800 * ms, load: 15}}, 200 * ms, false},
 		"the other has just shed a group":                   {symptoms{}, symptoms{spare: 40, leads: wary}, 200 * ms, false},
 		"and leads far fewer":                               {symptoms{}, symptoms{spare: 40, leads: leadHealth{wary: true, working: 1, load: 9}}, 200 * ms, true},
@@ -65,7 +66,7 @@ func TestWhoTakesAGroupFromANodeThatIsLate(t *testing.T) {
 		var own, other examiner
 		moved := false
 		for now := uint64(1); now <= 100 && !moved; now++ {
-			c.own.leads.delay, c.other.unused = c.delay, 100
+			c.own.leads.delay, c.other.unused = c.delay, c.other.spare
 			health, heirs := own.examine(c.own), other.examine(c.other)
 			in := leadSituation{
 				now: now, leading: true, working: true, leads: 3, delay: c.delay,

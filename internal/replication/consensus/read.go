@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,6 +14,9 @@ import (
 // shareWait is how long a busy leader's read waits to share a round with an entry or other reads, which saves two
 // messages.
 const shareWait = 15 * time.Millisecond
+
+// sharingTicks is for how many whole ticks after ShareRounds a leader counts as busy.
+const sharingTicks = 2
 
 // mostPeriods bounds the waits of ReadAhead.
 const mostPeriods = 6
@@ -32,42 +36,74 @@ func (r *Replica) Read(timeout time.Duration) (Machine, error) {
 // A read that fails on a leader which is only slow comes back at once, by way of the other members, and starts again behind a longer
 // backlog. So each of the two waits fails only once the leader has stood still for the timeout, or after mostPeriods of those.
 func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm func() error, err error) {
-	return r.readAhead(func(progress *uint64, done func() bool) {
-		var seen uint64
-		r.locked(func() { seen = *progress })
-		for period, moving := 1, true; moving && !r.await(timeout, done); period++ {
-			r.locked(func() { moving, seen = r.leading && *progress != seen && period < mostPeriods, *progress })
+	return r.readAhead(func(watch *sched.Watch, progress *atomic.Uint64, done func() bool) {
+		seen := progress.Load()
+		for period, moving := 1, true; moving && !watch.Await(r.host.Runtime, timeout, done); period++ {
+			now := progress.Load()
+			moving, seen = r.glance.Load().leading && now != seen && period < mostPeriods, now
 		}
 	})
 }
 
-// A patience waits until done, or gives up. The replica's mutex guards progress, which grows while the wait is worth while.
-type patience func(progress *uint64, done func() bool)
+// A patience waits on a watch until done, or gives up. progress grows while the wait is worth while.
+type patience func(watch *sched.Watch, progress *atomic.Uint64, done func() bool)
 
 // within returns a patience whose waits all end after the timeout.
 func (r *Replica) within(timeout time.Duration) patience {
 	deadline := sched.After(r.host.Runtime, timeout)
-	return func(_ *uint64, done func() bool) { r.await(deadline.Left(), done) }
+	return func(watch *sched.Watch, _ *atomic.Uint64, done func() bool) {
+		watch.Await(r.host.Runtime, deadline.Left(), done)
+	}
 }
 
 func (r *Replica) readAhead(await patience) (machine Machine, confirm func() error, err error) {
 	var round, index, term uint64
 	r.drive(func() {
 		r.rouse()
-		r.readers++
 		if r.committed > r.applied {
 			r.wake.Notify()
 		}
 		round = r.rounds.want()
 		if r.established() {
-			index, term = r.hard.Commit, r.hard.Term
+			machine, index, term = r.machine, r.hard.Commit, r.hard.Term
 		}
 		if !r.sharing() {
 			r.rounds.askWanted(r.ticks, false)
 		}
 	})
 	r.host.flush()
-	await(&r.applied, func() bool {
+	if term == 0 {
+		machine = r.awaitRound(round, await)
+	} else if !r.awaitApplied(machine, index, term, await) {
+		machine = nil
+	}
+	if machine == nil {
+		r.locked(func() { r.stuckBefore = r.applied + 1 })
+		return nil, nil, errUnreadable(r.Group)
+	}
+	return machine, func() error { return r.confirm(round, term, await) }, nil
+}
+
+// awaitApplied reports whether a leader's machine has reached an index. Hundreds of reads may wait, so it takes no lock.
+func (r *Replica) awaitApplied(machine Machine, index, term uint64, await patience) (reached bool) {
+	await(&r.counts.applying, &r.counts.applied, func() bool {
+		applied, now := r.counts.applied.Load(), r.glance.Load()
+		same := now.term == term && now.machine == machine
+		reached = same && applied >= index
+		return reached || !same
+	})
+	return reached
+}
+
+// awaitRound returns the machine of a replica that is no established leader, once it has reached a round's index, or else nil.
+func (r *Replica) awaitRound(round uint64, await patience) (machine Machine) {
+	var index uint64
+	r.locked(func() { r.readers++ })
+	defer r.locked(func() { r.readers-- })
+	r.wake.Notify()
+	await(&r.changed, &r.counts.applied, func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		if index == 0 && round != 0 && r.rounds.done >= round {
 			index = r.rounds.index
 		}
@@ -76,15 +112,7 @@ func (r *Replica) readAhead(await patience) (machine Machine, confirm func() err
 		}
 		return machine != nil || r.stopped
 	})
-	r.locked(func() {
-		if r.readers--; machine == nil {
-			r.stuckBefore = r.applied + 1
-		}
-	})
-	if machine == nil {
-		return nil, nil, errUnreadable(r.Group)
-	}
-	return machine, func() error { return r.confirm(round, term, await) }, nil
+	return machine
 }
 
 // Readable reports whether a leader can serve a read, or is applying what it needs for that.
@@ -92,14 +120,16 @@ func (r *Replica) Readable() bool { return r.glance.Load().readable }
 
 // confirm waits for a round to show that the replica still led in a term. A term of 0 needs no proof.
 func (r *Replica) confirm(round, term uint64, await patience) error {
-	confirmed := term == 0
-	if !confirmed && !r.await(shareWait, func() bool { return r.rounds.asked >= round }) {
+	confirmed, c := term == 0, &r.counts
+	if !confirmed && !c.confirming.Await(r.host.Runtime, shareWait, func() bool { return c.asked.Load() >= round }) {
 		r.drive(func() { r.rounds.askWanted(r.ticks, r.sharing()) })
 		r.host.flush()
 	}
-	await(&r.hard.Commit, func() bool {
-		confirmed = confirmed || r.rounds.confirms(round, term)
-		return confirmed || !r.leading || r.hard.Term != term
+	await(&c.confirming, &c.commit, func() bool {
+		// A round that confirmed it in a later term would have been published after that term's glance.
+		led, leads := c.led.Load(), r.glance.Load().term == term
+		confirmed = confirmed || leads && led >= round
+		return confirmed || !leads
 	})
 	if !confirmed {
 		return errUnreadable(r.Group)
@@ -107,13 +137,12 @@ func (r *Replica) confirm(round, term uint64, await patience) error {
 	return nil
 }
 
-// ShareRounds makes the leader's reads, during the next three ticks, wait up to shareWait to share a round.
-func (r *Replica) ShareRounds() {
-	const ticks = 3
-	r.locked(func() { r.rounds.sharingUntil = r.ticks + ticks })
-}
+// ShareRounds makes the leader's reads, during the next ticks, wait up to shareWait to share a round. It takes no lock.
+func (r *Replica) ShareRounds() { r.busy.Store(true) }
 
-func (r *Replica) sharing() bool { return r.established() && r.ticks < r.rounds.sharingUntil }
+func (r *Replica) sharing() bool {
+	return r.established() && (r.ticks < r.rounds.sharingUntil || r.busy.Load())
+}
 
 func errUnreadable(group timeline.GroupID) error {
 	return rpc.Errorf(rpc.Unavailable, "group %d has no majority, or this replica is catching up", group)
@@ -126,7 +155,7 @@ func (r *Replica) finishReads(states []raft.ReadState) {
 			continue
 		}
 		if r.leading {
-			r.rounds.led(r.hard.Term, r.termStart)
+			r.rounds.led(r.termStart)
 		}
 		r.changed.Changed()
 		if !r.sharing() {

@@ -27,13 +27,14 @@ func (s spare) atEase() bool { return s >= easySpare }
 
 const (
 	// A leader that is not at ease needs relief after reliefTicks late ticks, or later if more than one tick in about lateWeight is late,
-	// since that many decide the 99th percentile. While it is short of time, noticedDelay is late, and lateDelay counts double.
+	// since that many decide the 99th percentile. While it is short of time, noticedDelay is late, and longer delays count for more.
 	reliefTicks, lateWeight = 10, 10
 	noticedDelay            = 50 * time.Millisecond
 	// If no caller notices, it has to be short for shortTicks. That outlasts a burst of its own, such as a collection of garbage.
 	shortTicks = 30
-	// After a node has gained or lost a lead, it waits for effectTicks, until its spare time shows the effect.
-	effectTicks = 5
+	// After a node has gained or lost a lead, it waits for effectTicks, until its spare time shows the effect. If callers wait
+	// for twice lateDelay, it waits only for shedTicks after passing one on, until the heir has heard of that.
+	effectTicks, shedTicks = 5, 2
 	// Rousing a spare costs it a replay, and then all of a standby's work for a while. So the need must have lasted for rouseTicks.
 	rouseTicks = 10
 )
@@ -59,7 +60,10 @@ func (r *relief) next(in leadSituation) {
 	if r.shortFor++; !in.spare.short() {
 		r.shortFor = 0
 	}
+	urgent := in.spare.short() && in.delay > 2*lateDelay
 	switch {
+	case urgent:
+		r.score += 5 * lateWeight
 	case in.spare.short() && in.delay > lateDelay:
 		r.score += 2 * lateWeight
 	case in.delay > lateDelay || in.spare.short() && in.delay > noticedDelay:
@@ -69,7 +73,7 @@ func (r *relief) next(in leadSituation) {
 	}
 	r.score = min(max(r.score, 0), (reliefTicks+2)*lateWeight)
 	oftenLate := r.score >= reliefTicks*lateWeight && (!in.spare.atEase() || in.choked)
-	if r.dueFor++; in.settling || r.shortFor < shortTicks && !oftenLate {
+	if r.dueFor++; in.shedding || in.settling && !urgent || r.shortFor < shortTicks && !oftenLate {
 		r.dueFor = 0
 	}
 }
@@ -87,18 +91,26 @@ type bid struct {
 	// only if that makes the leads more even, which cannot go round in circles.
 	wary  bool
 	leads uint64 // how many groups it leads that have work
+	// lastResort says that it has time now, if perhaps not all that the group needs.
+	lastResort bool
 	// readying says that it is catching up in order to take a group back from a busy node, so its other groups can wait.
 	readying bool
 }
 
 // relieves reports whether a member would help a leader whose callers wait for some time.
 func (b bid) relieves(in leadSituation, waited time.Duration) bool {
+	if waited > stallAfter && in.spare.short() && b.lastResort && !b.wary {
+		return true // The leader is far from keeping up, as on a host that has lost most of its time.
+	}
 	evens, needed := b.leads+1 < in.leads, shortSpare
 	if b.leads >= in.leads && waited <= urgentDelay {
 		needed = ampleSpare
 	}
-	// With less left than the leader has, the two would only change places.
-	return b.spare >= needed && (b.spare > in.spare || in.choked) && (evens || !b.wary)
+	if b.leads > in.leads && !in.spare.short() && !in.choked {
+		return false
+	}
+	// With about as much left as the leader has, the two would only change places.
+	return b.spare >= needed && (b.spare >= in.spare+shortSpare || in.choked) && (evens || !b.wary)
 }
 
 // leadFactor is about how many times more a point costs its leader than a follower, with its calls, its queries and its sending.

@@ -47,8 +47,10 @@ type Replica struct {
 	leaving atomic.Bool  // it is being set aside
 	waits   waits
 
-	glance    atomic.Pointer[glance]
-	lastIndex atomic.Uint64 // of the log, published with the glance
+	glance atomic.Pointer[glance]
+	counts counts
+	// busy is set by ShareRounds, until the next tick.
+	busy atomic.Bool
 
 	mu      replicaLock
 	stopped bool
@@ -68,6 +70,7 @@ type Replica struct {
 	leader      uint64
 	leading     bool
 	isolated    bool          // it leads, and has not heard a majority lately
+	paralysed   bool          // see peers.paralysed
 	ledSince    time.Duration // the elapsed time at which it last began to lead
 	termStart   uint64        // while leading, the index of this term's first entry
 
@@ -164,8 +167,14 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		r.placer.askers.review(r)
 		r.ticks, r.health = r.ticks+1, health
 		r.peers.now = r.ticks
-		r.isolated = r.leading && r.peers.isolated(r.conf())
+		r.isolated, r.paralysed = r.leading && r.peers.isolated(r.conf()), r.peers.paralysed(r.conf())
+		if r.busy.Swap(false) {
+			r.rounds.sharingUntil = r.ticks + sharingTicks
+		}
 		r.commits.record(r.ticks, r.groupCommit())
+		if r.isolated {
+			r.excuseLateFollowers()
+		}
 		waitsLonger := r.succession.patient && !r.leading && r.leader != 0 && r.ticks%2 == 0
 		if r.prover.proven && !waitsLonger && r.election.clockRuns(r.ticks, r.leader == 0, health.condition) {
 			r.node.Tick()
@@ -197,6 +206,7 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		}
 		if r.placer.onProbation(r.ticks) {
 			lead.wary, lead.failed = r.placer.cause == shortOfTime, r.placer.cause != shortOfTime
+			lead.shed = r.ticks+1 < r.placer.passedAt+shedTicks
 		}
 		lead.readying = r.placer.awaited && r.Group != cluster.ControlGroup && !r.peers.silent(r.leader)
 		lead.shifted = r.ticks < r.placer.settledAt
@@ -276,7 +286,7 @@ func (r *Replica) processReady(afterAck bool) {
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
 			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
-			case r.peers.needless(m), r.rounds.spares(m, r.ticks, r.conf()), r.capacity.withholds(m, &r.peers), r.changes.withholds(m):
+			case r.peers.needless(m), r.rounds.spares(m, r.ticks, r.conf()), r.capacity.withholds(m, &r.peers), r.changes.withholds(m), r.storage.withholds(m):
 			default:
 				r.send(m)
 			}

@@ -24,7 +24,7 @@ type rounds struct {
 	// base is added to the rounds' numbers on the wire, so that an answer to an earlier boot matches none.
 	base uint64
 
-	ledRound, ledTerm    uint64 // the last round that confirmed this replica as the leader, and in which term
+	ledRound             uint64 // the last round that confirmed this replica as the leader
 	quickest, quickestAt uint64 // the follower whose answer last ended a round, and when
 	sharingUntil         uint64 // until this tick a leader's reads wait to share a round
 }
@@ -78,13 +78,10 @@ func (s *rounds) finish(state raft.ReadState) bool {
 }
 
 // led records that the round that has just ended confirmed this replica as the leader of a term, which began at an index.
-func (s *rounds) led(term, termStart uint64) {
+func (s *rounds) led(termStart uint64) {
 	// A lone voter answers without having committed an entry in its term.
-	s.index, s.ledRound, s.ledTerm = max(s.index, termStart), s.done, term
+	s.index, s.ledRound = max(s.index, termStart), s.done
 }
-
-// confirms reports whether a round, or a later one, has shown that the replica led in a term.
-func (s *rounds) confirms(round, term uint64) bool { return s.ledTerm == term && s.ledRound >= round }
 
 func (s *rounds) endedBy(follower, now uint64) { s.quickest, s.quickestAt = follower, now }
 

@@ -119,6 +119,19 @@ func (s *succession) order(group *cluster.Group) (ids []uint64) {
 	return ids
 }
 
+// excuseLateFollowers keeps a leader from stepping down because a full processor holds up its followers' answers. It would mostly be
+// elected again, and all its callers would send their writes anew. No read relies on its stepping down.
+func (r *Replica) excuseLateFollowers() {
+	const patienceTicks = 3 * electionTicks
+	for _, id := range r.conf().Voting() {
+		quiet := r.peers.quietFor(id)
+		late := id != r.ID && quiet >= doubtTicks && quiet < patienceTicks && !r.peers.disconnected(id)
+		if late && (r.health.full || r.peers.said(id).spare.short()) {
+			_ = r.node.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &id, To: new(r.ID), Term: new(r.hard.Term)})
+		}
+	}
+}
+
 // lostTouch tells the replicas that the connection to a node has broken.
 func (h *Host) lostTouch(addr string) {
 	for _, r := range h.Replicas() {

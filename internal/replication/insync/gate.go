@@ -190,7 +190,14 @@ func (g *Gate) Record() witness.Record { return g.record }
 // Failures returns how many attempts in a row have failed to store a record.
 func (g *Gate) Failures() int { return g.failures }
 
-// NamesAll reports whether the stored record names every voter, or the group has no witnesses to store one at.
+// NamesAll reports whether the stored record names every voter, or the group has no witnesses to store one at. A voter that keeps pace,
+// and is out only because it often falls late, does not count. On a noisy host that may never end.
 func (g *Gate) NamesAll(members Memberships) bool {
-	return len(members.Witnesses()) == 0 || g.stored && slices.Equal(g.record.InSync, members.Voters()) && slices.Equal(g.record.Lists, members.lists())
+	namedOrExcused := func(id uint64) bool {
+		m := g.member(id)
+		return slices.Contains(g.record.InSync, id) || m.strikes > 1 && m.penalty > absentPenalty && !m.late && m.absentFor == 0
+	}
+	voters := members.Voters()
+	current := g.stored && slices.Equal(g.record.Lists, members.lists()) && every(g.record.InSync, among(voters))
+	return len(members.Witnesses()) == 0 || current && every(voters, namedOrExcused)
 }

@@ -203,6 +203,9 @@ func TestAMemberThatStallsEveryFewSecondsSeldomHoldsUpWrites(t *testing.T) {
 		if record := l.pass(1); record.Term != 0 {
 			l.Sent(record, true)
 		}
+		if index == 1450 && (slices.Contains(l.waits, 3) || !l.NamesAll(l.in.Members)) {
+			t.Error("between two stalls it is in sync, or keeps its group from being settled")
+		}
 	}
 	if stalls > 5 || !slices.Contains(l.waits, 3) {
 		t.Errorf("%d of its 14 stalls held up writes, and the gate ends waiting for %v", stalls, l.waits)

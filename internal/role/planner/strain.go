@@ -208,16 +208,17 @@ func (p *Planner) watchLag(view *cluster.View) {
 		if shaken {
 			blamed.strikes = blamed.silences
 		}
+		wasFull := s.fullAt != 0 && p.now-s.fullAt <= blameFor // A full store answers late, and that may pass for silence.
 		switch {
 		case p.now-s.pressed.last > heardWithin: // it may have stopped, and then its groups choose for themselves
 			s.lag, blamed.strikes, blamed.silences = notLagging, 0, 0
 		case shaken && (blamed.silences < shakenStrikes || s.choked.on):
 			s.lag = notLagging
-		case blamed.silences >= silentStrikes && !s.choked.on || blamed.silences >= lagStrikes:
+		case blamed.silences >= silentStrikes && !wasFull || blamed.silences >= shakenStrikes:
 			s.lag = unreachable
 		case blamed.strikes < lagStrikes || p.now-blamed.last > heardWithin:
 			s.lag = notLagging
-		case s.fullAt != 0 && p.now-s.fullAt <= blameFor:
+		case wasFull:
 			s.lag = shortOfCPU
 		default:
 			s.lag = slowDevice

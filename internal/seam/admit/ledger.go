@@ -40,7 +40,7 @@ func newLedger(machine *Machine, now time.Duration) ledger {
 		l.accounted = machine.Used()
 	}
 	if machine.Idle != nil {
-		l.idle = machine.Idle()
+		l.idle, l.usuallyUnused = machine.Idle(), 0 // A process that has just started has yet to meet its work.
 	}
 	return l
 }

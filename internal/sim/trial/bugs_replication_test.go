@@ -64,6 +64,6 @@ var replicationBugs = []bug{
 		{"role/store/recovery/intake.go", "err = in.post(m, places)", "for _, i := range places {\nin.outcomes[i] = point.Repeat\n}"},
 	}},
 	{"read from a deposed leader", directed("replication/consensus", "TestALeaderThatIsCutOffConfirmsNoRead"), []edit{
-		{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"},
+		{"replication/consensus/read.go", "confirmed, c := term == 0,", "confirmed, c := true,"},
 	}},
 }

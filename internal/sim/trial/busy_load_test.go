@@ -26,6 +26,7 @@ type sentRequest struct {
 	took time.Duration
 	// resent counts its further attempts, and refused those that followed a router's answer.
 	resent, refused int
+	refusedBy       []*host
 }
 
 // busySender is a client. It leaves a router as the Go client does.
@@ -122,7 +123,7 @@ func (b *busySite) deliver(s *busySender, request *sentRequest, body []byte) {
 			request.took = b.Elapsed() - request.due
 			return
 		case result != nil:
-			request.refused++
+			request.refused, request.refusedBy = request.refused+1, append(request.refusedBy, b.routerHosts[at])
 		}
 		s.router = (at + 1) % len(b.routerHosts)
 		b.Sleep(b.Between(pause/2, pause))
