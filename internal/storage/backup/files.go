@@ -47,6 +47,13 @@ func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 	b.addCopied(-b.copied)
 	b.TotalBytes.Store(sizeOf(c))
 	var copies []func() error
+	// The snapshot keeps its hot files, but a segment may expire or be merged away, and that fails the attempt. So segments go first.
+	var segments []catalog.Segment
+	for _, s := range catalog.FilesOf(c) {
+		copied := s
+		copied.Name, copied.Source, copied.Damaged = b.nameOf(s.Name, s.To), "", false
+		segments, copies = append(segments, copied), append(copies, func() error { return b.copySegment(s, copied) })
+	}
 	for _, hotBlock := range m.Blocks {
 		copied := catalog.Copy{Block: hotBlock, Object: b.nameOf(hotBlock.Name, hotBlock.To)}
 		m.Copies, copies = append(m.Copies, copied), append(copies, func() error { return b.copyBlock(hot, copied) })
@@ -54,12 +61,6 @@ func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 	for _, a := range c.Annexes {
 		copied := catalog.AnnexCopy{Annex: a, Object: b.nameOf(a.Name, a.PostedTo)}
 		m.AnnexCopies, copies = append(m.AnnexCopies, copied), append(copies, func() error { return b.copyBlock(hot, copied.File()) })
-	}
-	var segments []catalog.Segment
-	for _, s := range catalog.FilesOf(c) {
-		copied := s
-		copied.Name, copied.Source, copied.Damaged = b.nameOf(s.Name, s.To), "", false
-		segments, copies = append(segments, copied), append(copies, func() error { return b.copySegment(s, copied) })
 	}
 	var failure atomic.Pointer[error] // the first, after which no copy begins
 	_ = sched.Parallel(b.Own.Runtime, len(copies), objstore.FilesAtOnce, func(i int) error {

@@ -234,3 +234,17 @@ func (g *gapped) rewrite(b *Job, change func(*catalog.Backup)) {
 		g.T.Fatal(err)
 	}
 }
+
+func TestSegmentsAreCopiedBeforeHotFilesCanHoldThemUp(t *testing.T) {
+	r, objects := coldtest.New(t, time.Second), membucket.New()
+	r.Config.ColdRetention = time.Hour
+	g := backingUpTo(r, &refusing{objects, objstore.CopySuffix})
+	r.MustRun(g.keeper, 2*time.Minute, time.Second)
+	b := g.nextBackup()
+	if err := b.Copy(); !errors.Is(err, objstore.ErrNotPut) {
+		t.Fatalf("the attempt gives %v", err)
+	}
+	if segments := b.Editor.Catalog().Usage(); segments.SummaryBytes == 0 || b.DoneBytes.Load() < segments.SummaryBytes {
+		t.Errorf("%d bytes are copied, and the segments have %d", b.DoneBytes.Load(), segments.SummaryBytes)
+	}
+}
