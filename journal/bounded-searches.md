@@ -36,12 +36,14 @@ The second has 6 one-core stores at 1.25 M points/s from 75 routers, through a c
 
 At a restart of all, control's worst second still grew with the nodes, since each store asked for a confirmed view until the new leader could give one. Stores now ask through their deputies, and leave the search for the leader to them three times in four.
 
-| Packets in control's worst second | 240 nodes | 600 |
-|---|--:|--:|
-| Held questions | 2,367 | |
-| Through deputies too | 1,362 | 2,546 |
+| Packets in control's worst second | 240 nodes | 600 | 999 |
+|---|--:|--:|--:|
+| Held questions | 2,367 | | |
+| Through deputies too | 1,362 | 2,546 | 4,628 |
 
-What is left at 600 is each node's first contact: its mark and its first view. Control's busiest member used 22% of its core over the ten seconds.
+Those runs had next to no load, and started all nodes in one instant. What is left is each node's first contact: its mark, which guards against an old disk, its first question and its first view. At 999 nodes control's busiest member used 33% of its core over the ten seconds of the restart, and 26% at a zone's return. No node had over 2,000 packets in a second of the cut or the return.
+
+That run also showed a store with 887 peers. Each store that had no working replica checked its links by calling the same first store. Each now begins at a random one.
 
 A read that waits now only has its own two connections pinged, and asks no other router unless a ping fails. Questions are held for 4 s, where it was 1 s at first. By count that saves a full store with 60 routers 270 packets a second. In a surge past capacity on 15 stores, three seeds showed no gain in goodput from those two: 216, 187 and 226 thousand points a second, for 219, 184 and 223.
 

@@ -28,7 +28,8 @@ type Peers struct {
 func WatchPeers(agent *member.Agent, working func() bool) *Peers {
 	p := &Peers{agent: agent}
 	agent.Runtime.Go(func() {
-		for turn := 0; ; turn++ {
+		// After a cut or a stop of all nodes, hundreds of stores call at once. So each begins with another.
+		for turn := int(agent.Runtime.Rand() >> 33); ; turn++ {
 			next := sched.After(agent.Runtime, peerPause)
 			if working() || p.reaches(turn) {
 				p.unanswered.Store(0)
