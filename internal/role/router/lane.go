@@ -29,7 +29,7 @@ type lane struct {
 	// credit is how many points may have passed the door and have no answer. admitted counts those, by class.
 	credit   atomic.Int64
 	admitted [classes]atomic.Int64
-	// ramp bounds those that are not live.
+	// ramp bounds those that are backfill. Late points need none, since their leader makes them yield.
 	ramp ramp
 	// awaitedFrom is since when the lane has had calls and no answer. It is the highest time while it has no calls.
 	awaitedFrom atomic.Int64
@@ -70,14 +70,12 @@ func (l *lane) bears(c class, part float64) bool {
 	switch {
 	case l.down.Load() != nil:
 		return true // and refuses them at once
-	case c == live:
+	case c != backfill:
 		return own < limit
 	case float64(own) >= part*float64(l.ramp.points.Load()):
 		return false
-	case c == backfill:
-		return own <= limit/floorShare || own+l.admitted[live].Load() < limit*2/3
 	}
-	return own < limit
+	return own <= limit/floorShare || own+l.admitted[live].Load() < limit*2/3
 }
 
 // setCredit takes a leader's grant, which is meant for batch.CreditSpan in flight. Too few points to go off the beat also wait for

@@ -21,7 +21,7 @@ const (
 	manyLive = 16
 )
 
-// A ramp bounds the old points that a lane admits. The lane's lock guards all but points.
+// A ramp bounds the backfill that a lane admits. The lane's lock guards all but points.
 type ramp struct {
 	points    atomic.Int64
 	quickest  time.Duration // 0 at the foot
@@ -31,7 +31,7 @@ type ramp struct {
 
 // climb counts an answered call.
 func (r *ramp) climb(c *call, credit int64, now time.Duration) {
-	old, took := c.points[backfill]+c.points[late], max(now-c.start, 1)
+	old, took := c.points[backfill], max(now-c.start, 1)
 	r.live += c.points[live] - r.live/8
 	r.old += old - r.old/8
 	if old == 0 {
