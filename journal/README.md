@@ -91,6 +91,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [failover-at-the-peak](failover-at-the-peak.md) | Faults at the peak, on quiet cores |
 | [return-after-a-short-cut](return-after-a-short-cut.md) | Why does a zone's return after a short cut cause a storm? |
 | [last-runs-at-scale](last-runs-at-scale.md) | Does the finished code hold on separate machines? |
+| [spare-time](spare-time.md) | When does a lead move for the processor's sake? |
+| [feeding](feeding.md) | Who feeds a follower that lags, and how fast? |
 
 ## Edits and feeders
 

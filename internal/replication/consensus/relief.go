@@ -93,7 +93,8 @@ type bid struct {
 	leads uint64 // how many groups it leads that have work
 	// lastResort says that it has time now, if perhaps not all that the group needs.
 	lastResort bool
-	// readying says that it is catching up in order to take a group back from a busy node, so its other groups can wait.
+	// readying says that it is catching up in order to take a group back from a busy node, or has just done so. Its other groups
+	// can wait.
 	readying bool
 }
 
