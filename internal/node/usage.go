@@ -40,7 +40,7 @@ func (n *Node) measure(report *cluster.Report) {
 		return
 	}
 	stats := n.Host.Scheduler.Stats()
-	used := stats[admit.Flush].Used + stats[admit.CatchUp].Used + stats[admit.Upkeep].Used
+	used := stats[admit.Flush].Used + stats[admit.CatchUp].Used + stats[admit.Upkeep].Used + stats[admit.Scan].Used
 	report.Usage.Background = float64(used-g.background) / float64(now-g.reported) / float64(n.Agent.Scheduler.Cores())
 	g.background, g.reported = used, now
 }

@@ -29,6 +29,9 @@ func (w Work) Shares() map[string]float64 {
 	return shares
 }
 
+// Chores returns the part of the cores that went to the background work which every point brings with it.
+func (w Work) Chores() float64 { return w.share(int(admit.Flush)) + w.share(int(admit.Upkeep)) }
+
 func (w Work) share(kind int) float64 { return float64(w[kind]) / 1000 }
 
 // busyAt returns the part of the cores that the node would need for so many times its load. Scans and catching up are left out, since

@@ -25,8 +25,8 @@ const (
 	// The same marks for a store's table of meters. One that has not grown by tableGrowth since the front last changed
 	// is full of meters that have left.
 	easyTable, hardTable, tableGrowth = 0.4, 0.6, 0.05
-	// Flushes and seals come minutes apart, so their time is averaged over choresMemory. Stolen time is over stolenMemory.
-	choresMemory, stolenMemory = 2 * time.Minute, 10 * time.Second
+	// stolenMemory is about how long stolen time is averaged over.
+	stolenMemory = 10 * time.Second
 	// What leaders can bear rises by learningRate of the difference at each measurement, so that one high figure counts for little.
 	// It does so only while their work is within steadyWithin of the usual.
 	learningRate, steadyWithin = 0.05, 0.15
@@ -40,7 +40,6 @@ const (
 // effort is what a store's work costs it. Each figure is a moving average.
 type effort struct {
 	work   float64 // the points a second that it would lead with the same effort
-	chores float64 // the part of its time that goes to background work
 	stolen float64 // the part that its host takes
 	held   int64   // the bytes of its replicas
 	// tableMark is how full its table of meters was when the front last changed its width, or has been since.
@@ -66,15 +65,15 @@ func (p *Planner) weighEffort(s *nodeState, r *cluster.Report) {
 		s.work, s.stolen = work, r.Usage.Stolen
 	}
 	s.work += (work - s.work) * elapsed / cpuMemory.Seconds()
-	s.chores += (r.Usage.Background - s.chores) * elapsed / choresMemory.Seconds()
 	s.stolen += (r.Usage.Stolen - s.stolen) * elapsed / stolenMemory.Seconds()
 	s.held, s.heardAt, s.tableMark = held, p.now, min(s.tableMark, r.Usage.Meters)
 }
 
-// strained returns the part of the time which its host leaves it that a store's work takes.
+// strained returns the part of the time which its host leaves it that a store's work takes. Scans and copies do not count,
+// since they make do with what is left, and a wider front would not take them over.
 func (s *nodeState) strained() float64 {
 	const least = 0.01
-	return max(least, (s.cpu+s.chores-s.stolen)/max(least, 1-s.stolen))
+	return max(least, (s.cpu+s.usage.Work.Chores()-s.stolen)/max(least, 1-s.stolen))
 }
 
 // frontMemory is what the planner has seen of the front.

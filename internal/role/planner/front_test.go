@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 const frontStores, leastFront = 48, 3
@@ -174,6 +175,20 @@ func TestAHeatwaveWidensTheFrontAndItNarrowsAfterwards(t *testing.T) {
 	if f.requireNarrow(); !worthNarrowing(f.width(), hot) || f.version() > version+8 {
 		t.Fatalf("the front went from %d groups to %d and %d:\n%s", calm, hot, f.width(), f.reasons())
 	}
+}
+
+func TestTheFrontWidensForItsFlushesAndNotForScans(t *testing.T) {
+	f := narrowFarm(t, 0.05)
+	width := f.width()
+	fill := func(work cluster.Work) {
+		for name := range f.frontStores() {
+			f.machines[name].background = work
+		}
+	}
+	fill(cluster.Work{admit.Scan: 600})
+	f.stays(time.Minute, "the width", func() bool { return f.width() == width })
+	fill(cluster.Work{admit.Flush: 600})
+	f.until(15*time.Second, "the front widens", func() bool { return f.width() > width })
 }
 
 func TestAFloodTakesEveryGroup(t *testing.T) {

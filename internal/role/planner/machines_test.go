@@ -21,17 +21,18 @@ const (
 
 // A machine is a store's hardware.
 type machine struct {
-	speed    float64 // the points a second that it could apply as a standby
-	disk     int64
-	taken    int64   // of the disk, by other things
-	work     float64 // what it was asked for in the last second, as a part of its speed
-	others   float64 // the part of its processor that programs of a lower priority take
-	stolen   float64 // the part that its host takes
-	cores    float64 // if it has several, of which a group can use one
-	table    float64 // the meters that its memory holds, or 0 for any number
-	returned time.Duration
-	slowDisk bool
-	coldless bool
+	speed      float64 // the points a second that it could apply as a standby
+	disk       int64
+	taken      int64   // of the disk, by other things
+	work       float64 // what it was asked for in the last second, as a part of its speed
+	others     float64 // the part of its processor that programs of a lower priority take
+	stolen     float64 // the part that its host takes
+	cores      float64 // if it has several, of which a group can use one
+	table      float64 // the meters that its memory holds, or 0 for any number
+	returned   time.Duration
+	slowDisk   bool
+	background cluster.Work // takes the time that is left, if it is set
+	coldless   bool
 }
 
 // A farm is a world whose stores have limits. What a group's leader and standby cannot take is refused, never reaches
@@ -182,6 +183,9 @@ func (f *farm) copying(g *cluster.Group) bool {
 func (f *farm) describe(n *cluster.Node) *cluster.Report {
 	m := f.machines[n.Name]
 	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work/max(m.cores, 1)+m.others), DiskTotal: m.disk, DiskFree: m.disk - m.taken}}
+	if m.background != (cluster.Work{}) {
+		report.Usage.Work, report.Usage.Background, report.Usage.CPU = m.background, 1-report.Usage.CPU, 1
+	}
 	if m.coldless {
 		report.Problems = []cluster.Problem{{Kind: "cold_store_failing"}}
 	}
