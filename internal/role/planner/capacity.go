@@ -86,6 +86,7 @@ type frontMemory struct {
 	bearable  float64
 	usualWork float64 // a slower average of the leaders' work
 	saturated bool
+	churn     churn
 	fanOut    fanOut
 	regional  spell // how long hardly any request has been scattered
 	// These are of a store in reserve, and of the leaders: now, before the width last changed, and under the lightest load since.
@@ -98,10 +99,15 @@ type frontMemory struct {
 // watchFront follows the front's groups and width, and measures what its leaders can bear.
 func (p *Planner) watchFront(view *cluster.View) {
 	groups, narrow := frontOf(view)
+	joined := 0
+	for id := range groups {
+		joined += oneIf(narrow && len(groups) == p.front.width && !p.groups[id].inFront.on)
+	}
+	p.front.churn.add(p.now, float64(joined)/float64(max(len(groups), 1)))
 	p.front.noteWidth(p.now, len(groups), narrow, view)
 	for i := range view.Nodes {
 		s := p.nodes[view.Nodes[i].Name]
-		if s.reserve = narrow; p.robbed(s) || p.slow(s) {
+		if s.reserve = narrow; p.robbery(s) > 0 || p.slow(s) {
 			s.shortAt = p.now
 		}
 		if p.front.changing(p.now, view) {

@@ -193,9 +193,9 @@ func (l *layout) ailment(g *group) string {
 		switch {
 		case s.away.lasted(awayFor):
 			return fmt.Sprintf("store %s is away", store.store)
-		case p.robbed(s):
+		case p.robbery(s) > churnStep*p.front.churn.fronts:
 			return fmt.Sprintf("store %s loses %.0f%% of its time to its host", store.store, 100*s.stolen)
-		case slow:
+		case slow && p.front.churn.fronts < 1:
 			return fmt.Sprintf("store %s cannot keep up", store.store)
 		case countNeeded(store.groups) > 1:
 			return fmt.Sprintf("store %s is in two groups of the front", store.store)

@@ -265,6 +265,23 @@ func TestTheFrontLeavesAStoreThatIsRobbedOrDead(t *testing.T) {
 	}
 }
 
+func TestTheFrontStopsFleeingWhereEveryLeaderIsSoonRobbed(t *testing.T) {
+	f := narrowFarm(t, 0.03)
+	flee := func(d time.Duration) (schemes int) {
+		version := f.version()
+		for end := f.clock + d; f.clock < end; f.run(time.Second) {
+			for _, m := range f.machines {
+				m.stolen = 0
+			}
+			f.machines[f.view.Groups[f.view.Timeline.Current()[0].Group].Leader].stolen = 0.3
+		}
+		return f.version() - version
+	}
+	if first, later := flee(2*time.Minute), flee(4*time.Minute); first < 2 || later > 1 {
+		t.Fatalf("%d schemes, and then %d:\n%s", first, later, f.reasons())
+	}
+}
+
 func TestTheRangesOfAGroupThatIsLostGoToOneReserve(t *testing.T) {
 	f := narrowFarm(t, 0.03)
 	width, lost := f.width(), f.view.Groups[f.view.Timeline.Current()[0].Group]

@@ -34,14 +34,14 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 		state.away.note(now, !node.Serves())
 		if node.Has(cluster.Store) && !node.Down {
 			used := state.busyness()
-			sum.memory, sum.disk, stolen, stores = sum.memory+used.memory, sum.disk+used.disk, stolen+state.stolen, stores+1
+			sum.memory, sum.disk, stores = sum.memory+used.memory, sum.disk+used.disk, stores+1
 			if !state.reserve {
-				sum.cpu, working = sum.cpu+used.cpu, working+1
+				sum.cpu, stolen, working = sum.cpu+used.cpu, stolen+state.stolen, working+1
 			}
 		}
 	}
 	stores = max(stores, 1)
-	p.mean, p.meanStolen = busyness{sum.cpu / max(working, 1), sum.memory / stores, sum.disk / stores}, stolen/stores
+	p.mean, p.meanStolen = busyness{sum.cpu / max(working, 1), sum.memory / stores, sum.disk / stores}, stolen/max(working, 1)
 	p.watchDisturbances()
 	for i := range view.Groups {
 		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)

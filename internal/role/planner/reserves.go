@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// A store is robbed if its host takes over robbedShare of its time, and robbedMargin more than other hosts take.
-	robbedShare, robbedMargin = 0.3, 0.1
+	// A store is robbed if its host takes over robbedShare of its time, and robbedMargin more than those of the front take on average.
+	robbedShare, robbedMargin = 0.2, 0.05
+	// Each move adds partitions to the timeline, which every node holds. So once the whole front has been replaced within about
+	// churnMemory, a host must take churnStep more to be left, and so on.
+	churnStep, churnMemory = 0.15, time.Hour
 	// An idle store hardly shows what it lacks. So one that was robbed or slow is passed over for shortMemory.
 	shortMemory = 10 * time.Minute
 	// Stolen shares count as equal within stolenStep.
@@ -28,9 +31,19 @@ const (
 	unsound
 )
 
-// robbed reports whether a store's host takes enough of its time to keep requests waiting.
-func (p *Planner) robbed(s *nodeState) bool {
-	return s.stolen > max(robbedShare, p.meanStolen+robbedMargin)
+// robbery returns by how much a store's host takes more of its time than is bearable. It is negative for most.
+func (p *Planner) robbery(s *nodeState) float64 {
+	return s.stolen - max(robbedShare, p.meanStolen+robbedMargin)
+}
+
+// churn has a fading count of how often the whole front has been replaced.
+type churn struct {
+	fronts float64
+	faded  time.Duration
+}
+
+func (c *churn) add(now time.Duration, fronts float64) {
+	c.fronts, c.faded = c.fronts*math.Exp(-float64(now-c.faded)/float64(churnMemory))+fronts, now
 }
 
 // slow reports whether a store has had to give up a leadership, or has been short of something for a while. What happens
