@@ -2,4 +2,83 @@
 
 ## The problem
 
-With serial-number ids a request has points for every group that takes live points, and it waits for the slowest. On 195 machines every window was late.
+With serial-number ids a request has points for every group that takes live points, and it waits for the slowest. On 195 machines [every window was late](last-runs-at-scale.md#scattered-ids-on-larger-nodes).
+Hosts lose their time in bursts, so the more stores a request waits for, the surer it is to meet a burst. Each router also calls each such group, so the messages grow with the cluster and not with the load.
+
+A model that was fitted to the waits of one real call gave these p99s in ms, before anything was built.
+
+| Option | 15 stores | 120 | 900 | Why not |
+|---|--:|--:|--:|---|
+| As it was | 169 | 278 | 508 | |
+| Go on without a slow member after 30 ms | 169 | 274 | 508 | Every store leads, so the same hosts are waited for |
+| Commit by majority | 165 | 271 | 495 | The same, and one old disk could lose points |
+| Hedge the relay | 169 | 277 | 475 | |
+| One group for three stores | 150 | 221 | 334 | Still grows with the cluster |
+| Answer each line by itself | 115 | 140 | 141 | Stock clients wait for the whole request |
+| **Only 45 stores take live points** | 169 | 172 | 154 | |
+
+## The design
+
+A scheme moves a range and copies nothing, so the set of groups that take live points can be anything, and can change in 4 s. The front is simply the groups that have current partitions. It has no record, so a new leader of control
+knows it at once, and balancing treats it as if it were the whole cluster. Its groups share no store. So a store that takes over in a cut has the work that the lost leader had, and no room need be kept for that.
+
+RESULTS
+
+## Sizing it
+
+The leaders' reports give the points that they lead and how busy that keeps them. These were the steps, each found by a run.
+
+| Try | What happened |
+|---|---|
+| Scale a leader's time by its points, and remember the best figure | In the model the best figure was noise. The front went from 48 groups to 3, the moved meters cost double, and 0.7% of the points were refused. A narrowing now keeps a quarter in hand, and the figure rises slowly |
+| The same | 99 simulated stores took 83 s to narrow, and 54 processes on one machine never did. Under a light load nearly all of a leader's time goes to messages, which do not grow with the points |
+| Draw a line through two gaugings: a store in reserve, the last width, or the lightest load | It narrows. But at the onset of a burst the two averages moved apart, the line promised four times too much, and the front narrowed *into* the burst |
+| **The same, learning only under a steady load. No step goes past what is safe if all cost is for points** | Kept. The first step is taken on trial, since nothing else shows the slope |
+| Go by the store's cores alone | Found by reading: one task applies a group, so a leader with 16 cores is full at 6%. Leaders now report that task's time too |
+| Count scans | Found by reading: a bulk read fills any leader, and widening does not move it. Only flushes and upkeep count beside live work |
+
+**The first width.** A cluster that was sized for its processors would be overloaded by any narrow start, so one of under 256 stores starts on all groups and narrows after 35 s. A larger one started on 64 groups at first. At 999 nodes that
+had a p99 of 177 to 286 ms, and it stayed so wide. With 32, a load three times the brief's overloads the first front until it widens.
+
+**Regional ids.** A request then waits for one group, and a front gained nothing: the table has both. It has all the costs below, so routers count the requests that touch 8 groups, and under 2% of those the cluster uses all its groups.
+
+## Moving it
+
+A group leaves when it has had its share of a hot retention, which is 11.5 hours for 16 groups among 936 stores, or sooner if its disks get 5% ahead. Its heir is among the emptiest.
+Two first tries starved something. Taking the groups in order of id rotated the same few for ever. Ranking a group by its fullest store left an empty store between two full ones unused.
+
+In the model, with 96 stores and a front of 3, the fullest store held 1.4 to 2.7 times the mean and about a sixth held nothing hot at any one time. The disks were nearly empty there, so the rule of 5% never acted. No replica was copied.
+
+## What it costs
+
+| Cost | Size |
+|---|---|
+| Groups in a meter's history | In that model 8 in one retention. After 12 retentions it was 56, and **22 once heirs that had held the range were preferred**. With no front it is 1 or 2 |
+| Recent reads | One meter's p50 went from 4 to 7 ms with regional ids, where the front is not used. With scattered ids it fell, from 21 to 15 to 19 ms, since the stores have fewer packets. A scan of recent time has only the front's cores, which was not timed |
+| A failure's reach | By count: a lost group has a 16th of the meters and not a 936th, and is one of the front 58 times less often. With scattered ids any loss reaches every request anyway |
+| Tables of meters | By count: 40 million meters on 16 groups are 150 MB on each store, or 6% of what 4 GiB allows. The front widens at 60% |
+| A sudden step | Room for half as much again, and about 10 s to widen |
+| A backlog | Late points go to the front of their time, which cannot be widened. Not measured |
+
+## On real processes
+
+`tools/scale/front.plan` ran 54 processes on eight cores, with 10,800 points a second. Both audits were clean.
+
+| Build | Front | p50 | p99 | Worst window, at the cut |
+|---|---|--:|--:|--:|
+| The first sizing, which never narrowed here | 48 groups | 9.9 ms | 289 ms | 709 ms |
+| With the line through two gaugings | 8 | 3.8 | 47 | 517 |
+
+The front left a killed store in 12 s, and its heir, which was paused as it joined, in 13. The worst p99 at its cutovers was 60 ms.
+It also moved twice for nothing after the cut. Calls to the cold store from during the cut hung for 10 s more, so the returning stores gave up their leads, which marked them as slow. Neither happens now.
+
+## What else bound at 999 nodes
+
+**Lists of witnesses.** A cut zone changed all 936, and its return changed them back. Every node fetches each change. In the prototype a member of control was 107% busy at the return. Lists that keep a quorum now wait out the repair delay, and it was 33 to 35%.
+The price is that, for that minute, one more lost store keeps about three groups from holding an election. It takes the majority of three others anyway.
+
+**The first write.** Each of the first requests had control canvass the stores for the measurement's name: 2,282 packets in a second, and a p99 of 647 ms. One claim at a time made that 74 and 290.
+
+**A wait of 1,697 ms** had been seen in the prototype, in a cut at 8.1 million points a second. I guessed that the elections of 312 idle groups caused it. They did not: run again, its cut had a p99 of 829 ms with 936 stores, and 791 with 90.
+The *return* had 1,698. Two leaders were over 100% busy as they fed their returning members, and within 0.4 s their other followers stood for election. The new leaders took 0.5 s more to go on without the laggard, and then the lead went back.
+So it was a second failover, which the feeding caused. That run scales bytes up 167 times, which overstates the feeding.
