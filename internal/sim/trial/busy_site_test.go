@@ -33,6 +33,9 @@ type busyPlan struct {
 	packet time.Duration
 	// weight is how many real points each simulated one stands for, so that a few can fill a core.
 	weight float64
+	// lump, if set, is the most bytes that one frame or write stands for. Without it a piece of a file holds the core up for as long as
+	// many real pieces would together, and with it copies cost too little in all.
+	lump int
 	// stolen is the largest share of its time that a host loses. The least is a quarter of that.
 	stolen float64
 }
@@ -106,7 +109,13 @@ func (b *busySite) costs(h *host) sim.Costs {
 	// These are in nanoseconds for each byte of points.
 	const toLead, toFollow, toApply, toCarry, toFile = 15, 6, 20, 8, 1
 	const headBytes = 100 // of a frame, which are no points
-	weighed := func(size int) float64 { return max(1, b.weight) * float64(max(0, size-headBytes)) }
+	weighed := func(size int) float64 {
+		bytes := max(1, b.weight) * float64(max(0, size-headBytes))
+		if b.lump > 0 {
+			bytes = min(bytes, float64(max(size, b.lump)))
+		}
+		return bytes
+	}
 	return sim.Costs{
 		Packet: b.packet, Wakeup: 5 * time.Microsecond,
 		Frame: func(kind rpc.Kind, size int, sending bool) (own, kernel time.Duration) {
