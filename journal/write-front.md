@@ -22,7 +22,34 @@ A model that was fitted to the waits of one real call gave these p99s in ms, bef
 A scheme moves a range and copies nothing, so the set of groups that take live points can be anything, and can change in 4 s. The front is simply the groups that have current partitions. It has no record, so a new leader of control
 knows it at once, and balancing treats it as if it were the whole cluster. Its groups share no store. So a store that takes over in a cut has the work that the lost leader had, and no room need be kept for that.
 
-RESULTS
+## In the simulator
+
+Each node has one core, on which a packet costs 0.12 ms, and its host takes 10 to 40% in bursts. The load stands for 2.7 million points a second from 60 routers, and for 0.6 million at 24 nodes. Each row is one run, and the code changed between them.
+
+```sh
+go test ./internal/sim/trial -v -run 'TestCensus$' -timeout 0 -census.stores 936 -census.routers 60 -census.requests 9 -census.fleet \
+  -census.packet 120us -census.points 125 -census.weight 40 -census.front 0 -census.scenes calm,calm,cut   # 15 GB, and 10 s for each second
+```
+
+| Nodes | Ids | Groups that take points | Calm p50 | Calm p99, ms | First 4 s of a cut | Of the return |
+|--:|---|---|--:|--:|--:|--:|
+| 24 | Scattered | All 15, autopilot off | 98 | 201 | 626 | 440 |
+| 24 | Scattered | All 15, on | 100 | 209 | 621 | 287 |
+| 24 | Regional | All 15, off | 12 | 61 | 554 | 84 |
+| 24 | Regional | All 15, on | 13 | 65 | 544 | 73 |
+| 132 | Scattered, half the load | All 99 | 108 to 130 | 187 to 209 | | |
+| 132 | The same run, once narrowed | 24 | 52 | 123 | | |
+| 240 | Scattered | All 177 | 146 | 223, 227 | Too slow to finish | |
+| 240 | Scattered | 44 | 92, 113 | 182, 197 | 704 | 666 |
+| 240 | Regional | All 177 | 12 | 59, 61 | 802 | 67 |
+| 240 | Regional | 16, before requests were counted | 11 | 56, 65 | 777 | 123 |
+| 999 | Regional | 32, and all 936 from second 37 | 12 to 14 | 60 to 73 | | |
+| 999 | Scattered | 64, for 44 s | 105 to 136 | 177 to 286 | 711 | 419 |
+| 999 | Scattered | 32, for 12 s | 118 | 226, 243 | 757 | 338 |
+| 999 | Scattered | 32 and then 18, for 62 s | 70 to 132 | **244, rising to 580** | | |
+
+**The p99 that rises with time** came in the seconds in which a leader sent the copies of a flush, and those grow as the window fills. One simulated point stands for 40, so a piece of a file holds a core for as long as 40 real pieces would, with nothing
+in between. `-census.lump` bounds that at one real piece, which makes copies too cheap in all. The truth lies between, and only separate machines can say where. A narrow front does make each flush as many times larger as it is narrower.
 
 ## Sizing it
 
@@ -48,6 +75,9 @@ A group leaves when it has had its share of a hot retention, which is 11.5 hours
 Two first tries starved something. Taking the groups in order of id rotated the same few for ever. Ranking a group by its fullest store left an empty store between two full ones unused.
 
 In the model, with 96 stores and a front of 3, the fullest store held 1.4 to 2.7 times the mean and about a sixth held nothing hot at any one time. The disks were nearly empty there, so the rule of 5% never acted. No replica was copied.
+
+**Noisy hosts.** A group left at first when a host took 30% of a store's time. In the simulator that kept leaders which were over 60% busy, beside 900 idle stores, so the mark is now 20%.
+Every move adds its partitions to each node's timeline, and one each minute would add about 100 MB in a week. So the mark rises by 15 points for each whole front that has been replaced in the last hour.
 
 ## What it costs
 
