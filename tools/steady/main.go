@@ -52,7 +52,7 @@ func main() {
 	flag.StringVar(&s.dir, "dir", "", "folder on a disk, under which the servers keep their data (default the temporary folder)")
 	flag.StringVar(&s.profiles, "profiles", "", "existing folder that gets each run's processor profile")
 	flag.StringVar(&s.only, "only", "", "make only one run: fleet or life")
-	flag.BoolVar(&s.brief, "brief", false, "end the second run after 90 s, before anything goes cold")
+	flag.BoolVar(&s.brief, "brief", false, "end each run after 90 s, before anything goes cold")
 	flag.Float64Var(&s.meterBytes, "meter-bytes", 350, "with -only life, the resident bytes for each meter that the first run would give")
 	flag.Parse()
 

@@ -35,7 +35,11 @@ type plan struct {
 
 // fleetRun is the heatwave at real speed. Its sample has two flushes of each group.
 func (s *setup) fleetRun() plan {
-	p := s.planFor("fleet", 45*time.Second, 90*time.Second, "--partitions=2000")
+	sample := 90 * time.Second
+	if s.brief {
+		sample /= 2
+	}
+	p := s.planFor("fleet", 45*time.Second, sample, "--partitions=2000")
 	p.config.Warmup = 20 * time.Second // Every meter is new in the first interval.
 	p.config.Fleet.HeatAt, p.config.Fleet.HeatFor = p.config.Warmup, p.config.Fleet.Duration-p.config.Warmup
 	return p
