@@ -135,24 +135,16 @@ type targets struct {
 	rooms [sheet.MaxPoints]uint8
 }
 
-// noHead is the head of the cell that a point with no meter is aimed at. It is only read.
-var noHead uint64
-
 // aim sets t to the first cells of the numbered meters, whose rows have rowWords words. It brings the cells into the
 // processor's cache, with loads that do not wait for each other, nor for a branch that shuffled numbers would mislead.
 func (s *cells) aim(t *targets, numbers []uint32, rowWords int) error {
 	for i := s.aimOpen(t, numbers, 0, uint32(rowWords)); i < len(numbers); i = s.aimOpen(t, numbers, i, uint32(rowWords)) {
 		if numbers[i] == meters.None {
-			t.cells[i], t.rooms[i], i = cell{&noHead}, 0, i+1
+			t.rooms[i], i = 0, i+1
 		} else if _, err := s.open(numbers[i], rowWords); err != nil {
 			return err
 		}
 	}
-	var touched uint64
-	for _, c := range t.cells[:len(numbers)] {
-		touched += *c.head
-	}
-	runtime.KeepAlive(touched)
 	return nil
 }
 
@@ -160,15 +152,18 @@ func (s *cells) aim(t *targets, numbers []uint32, rowWords int) error {
 //
 //go:noinline
 func (s *cells) aimOpen(t *targets, numbers []uint32, i int, rowWords uint32) int {
+	var touched uint64
 	for pages := s.pages; uint(i) < uint(len(numbers)); i++ {
 		place := int(numbers[i] / pageMeters)
 		if place >= len(pages) || pages[place].cells.head == nil {
 			break
 		}
 		p := &pages[place]
-		t.cells[uint8(i)], t.rooms[uint8(i)] = p.cellOf(numbers[i]), uint8(p.room)
+		c := p.cellOf(numbers[i])
+		t.cells[uint8(i)], t.rooms[uint8(i)], touched = c, uint8(p.room), touched+*c.head
 		p.words += rowWords
 	}
+	runtime.KeepAlive(touched)
 	return i
 }
 

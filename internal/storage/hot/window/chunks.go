@@ -55,7 +55,11 @@ func (c *recalledChunks) keep(meter uint32, piece *point.Series, packer *word.Pa
 		return
 	}
 	size := 1 + len(piece.Times)*c.frame.Words
-	if size > maxChunkWords || !packer.Series(c.frame, piece) || !memory.Take(8*int64(size)) {
+	if size > maxChunkWords || !memory.Take(8*int64(size)) {
+		return
+	}
+	if !packer.Series(c.frame, piece) {
+		memory.Give(8 * int64(size))
 		return
 	}
 	words, address, err := c.words.Take(size)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -99,7 +98,6 @@ func BenchmarkSuspects(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			cfg := testConfig(sched.Real{}, disk.OS(b.TempDir()), benchWindow)
-			cfg.Shared.RecallIn(admit.NewBudget(sched.Real{}, "caches", 1<<30))
 			w, err := Open(cfg, State{}, 0)
 			check(err)
 			defer w.Close()

@@ -25,9 +25,11 @@ func check(err error) {
 }
 
 func testConfig(rt sched.Runtime, fsys disk.FS, lateWindow time.Duration) Config {
+	shared := new(Shared)
+	shared.RecallIn(admit.NewBudget(rt, "caches", 1<<30))
 	return Config{
 		Runtime: rt, FS: fsys, Dir: ".", LateWindow: lateWindow, Limits: DefaultLimits(lateWindow),
-		Shared: new(Shared), Stopped: func() error { return nil },
+		Shared: shared, Stopped: func() error { return nil },
 	}
 }
 

@@ -17,8 +17,19 @@ type filedPage struct {
 	lags   []uint16
 }
 
-// lagUnits turns a time into units, of which a tick has 32 to 64.
-func (h *history) lagUnits(time int64) int64 { return time >> max(bits.LeadingZeros64(h.scale)-5, 0) }
+// lagShift turns a time into units, of which a tick has 32 to 64.
+func (h *history) lagShift() uint8 { return uint8(max(bits.LeadingZeros64(h.scale)-5, 0)) }
+
+func (p *filedPage) mark(states []state, shift uint8) {
+	newest, lags := int64(0), p.lags[:len(states)]
+	for i := range states {
+		newest = max(newest, states[i].until)
+	}
+	p.newest = newest >> (shift % 64)
+	for i := range states {
+		lags[i] = uint16(min(p.newest-states[i].until>>(shift%64), maxLag))
+	}
+}
 
 // MarkFiled notes that all the points so far of one page of meters may go to files. It returns the next page, or 0 after the last.
 // It changes only what MayBeFiled reads, so any other call that only reads may run beside it.
@@ -30,11 +41,8 @@ func (t *Table) MarkFiled(page int) (next int) {
 	}
 	p := &t.filed[page]
 	p.lags = append(p.lags, make([]uint16, count-len(p.lags))...)
-	for i := range p.lags {
-		p.newest = max(p.newest, t.lagUnits(t.states.At(uint32(first+i)).until))
-	}
-	for i := range p.lags {
-		p.lags[i] = uint16(min(p.newest-t.lagUnits(t.states.At(uint32(first+i)).until), maxLag))
+	if count > 0 {
+		p.mark(t.states.From(uint32(first))[:count], t.lagShift())
 	}
 	if first+count == t.Len() {
 		return 0
@@ -56,5 +64,5 @@ func (t *Table) MayBeFiled(number uint32, time int64) bool {
 		return false
 	}
 	p := &t.filed[page]
-	return t.lagUnits(time) <= p.newest-int64(p.lags[place])
+	return time>>t.lagShift() <= p.newest-int64(p.lags[place])
 }

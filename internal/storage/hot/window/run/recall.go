@@ -92,23 +92,25 @@ func (c *Recall) noteLookUp(held *cursor) {
 
 // recall returns a page with no address if there is no memory for it, or its pieces do not fit their words.
 func (c *Recall) recall(own *recalledRun, held *cursor) recalledPage {
-	b := &c.decoded
+	most := 0 // words
+	for i := range held.page.sections {
+		s := &held.page.sections[i]
+		if most += len(s.ranks) + int(s.starts[len(s.ranks)])*s.Words; !slices.Contains(own.frames, s.Frame) {
+			own.frames = append(own.frames, s.Frame)
+		}
+	}
+	if most == 0 || most >= 1<<placeBits || len(own.frames) > 1<<frameBits || !c.take(8*int64(most)) {
+		return recalledPage{}
+	}
+	b, before := &c.decoded, own.words.Bytes()
 	b.Reset()
 	for i := range held.page.sections {
 		s := &held.page.sections[i]
 		s.decode(b, 0, len(s.ranks), 0, held.scratch)
-		if !slices.Contains(own.frames, s.Frame) {
-			own.frames = append(own.frames, s.Frame)
-		}
 	}
 	joinPieces(b)
-	size := len(b.Pieces) + len(b.Words)
-	if len(b.Pieces) == 0 || size >= 1<<placeBits || len(own.frames) > 1<<frameBits || !c.take(8*int64(size)) {
-		return recalledPage{}
-	}
-	words, address, err := own.words.Take(size)
-	if err != nil {
-		c.Memory.Give(8 * int64(size))
+	words, address, err := own.words.Take(len(b.Pieces) + len(b.Words))
+	if c.Memory.Give(int64(8*most - (own.words.Bytes() - before))); err != nil {
 		return recalledPage{}
 	}
 	for i := range b.Pieces {
