@@ -17,7 +17,7 @@ Beyond it, a replica that is flushing applies no more until it has finished. Wit
 **Tried first.** The tester lowered the meters' share to 25%, which is a weaker promise. The first real fix bounded the memtables, and left flushes their tenth of a full core. Writes then waited for them, and were refused.
 Keeping room for all the resting meters made healthy stores at 95% of their limit flush all the time. Exempting the spares from the 45% still refused meters, since control changes who is spare.
 
-**What is left.** With 84%, one run on that host still peaked at 1,034 of 1,024 MiB, and refused writes to its end. What took the excess was not found, so the issue stays open, with `test/known/long/store-passes-its-memory-limit-after-a-cpu-shortage.py`.
+**What is left.** With 84%, one run on that host still peaked at 1,034 of 1,024 MiB, and refused writes to its end. The excess was [the meters' gaps](../outage-gaps.md), and is fixed too.
 If all of a store's spares wake at once while its memtables are full, it can pass its memory until the next flush ends.
 `TestWokenReplicasLeaveRoomForMetersThatMove` required that waking refuses even one new meter. It now requires that as many new meters as known ones are refused.
 That test no longer reaches an overcrowded store, which now needs under three replicas. `TestAnOvercrowdedStoreTakesMetersThatMoveAndNoNewOne` does, with the former checks.

@@ -5,7 +5,7 @@ Promise: the meter limit keeps a store within its memory, "counting the meters o
 Steps: three one-core stores have 1 GiB each, by GOMEMLIMIT. The fleet reports every 15 s, and fills 95% of the meter limit that the
 stores publish. They are about 20% busy. Other programs take all three cores for 35 s (the trigger), and then end.
 Expected: no store's anonymous resident memory passes 1 GiB, at which a container would kill it. 30 s after the shortage, all is served.
-Got: see journal/bugs/unflushed-points-ignore-the-stores-memory.md, which has the causes that are fixed and what is left.
+Got, before the fix: up to 1,184 MiB. journal/outage-gaps.md has the causes.
 It needs 6 CPUs and 11 GB of memory.
 """
 from _load import *
