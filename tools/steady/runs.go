@@ -61,6 +61,7 @@ var hoursAsMinutes = []plant.Edit{
 	{File: "seam/disk/sealed.go", Old: "name = sealedName(w.stem,", New: "w.sink.synced = -sealedSyncBytes\nif w.sink.uncached {\n_ = w.SyncIfDue()\n}\nname = sealedName(w.stem,"},
 	// The page cache is as scarce as at full size, though the stores cannot tell.
 	{File: "role/store/budget.go", Old: "ExpectPageCache(memory - report.Usage.MemoryBytes)", New: "ExpectPageCache(0)"},
+	{File: "seam/admit/class.go", Old: "lateAfter = 20 * time.Second", New: "lateAfter = 20 * time.Second / 60"},
 	{File: "storage/hot/sealed/limits.go", Old: "\treturn l\n", New: "\tl.Spans = []int64{l.Spans[0], int64(time.Minute), int64(2 * time.Minute)}\n\treturn l\n"},
 	{File: "storage/cold/ages.go", Old: "\treturn a\n", New: "\ta.widths, a.scrub = []int64{int64(2 * time.Minute), int64(4 * time.Minute)}, month\n\treturn a\n"},
 }
