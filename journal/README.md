@@ -168,6 +168,9 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [run-shipping](run-shipping.md) | Does every replica flush, or copy the leader's runs, and what do those files do to the log's syncs? |
 | [meter-table](meter-table.md) | What does a replica remember of meters that moved, or after a restart? |
 | [frames](frames.md) | How does the open window hold its points, and how does a replica open warm? |
+| [steady-state](steady-state.md) | What does a point cost with every stage running? |
+| [recall](recall.md) | What should a resent, overtaken or late point cost? |
+| [outage-gaps](outage-gaps.md) | Where does a store's memory go after an outage? |
 | [per-point](per-point.md) | How does a point get cheap enough for four cores? |
 | [block-codec](block-codec.md) | Which of six coders, and how do blocks merge without decoding? |
 | [block-shipping](block-shipping.md) | Does every replica build its blocks, or copy the leader's? |

@@ -39,10 +39,20 @@ A resend has only two points of each meter, so it shows mostly the cost of recal
 
 "Settled as words" compares and stores the row that Apply has already packed, and joins a meter's pieces when a page is recalled.
 
-TABLE
+These are three alternating runs, beside three other clusters. The second of the release timed out before its late points.
+
+| A point that is | `4c6f07b7` | Now | In fresh points |
+|---|--:|--:|--:|
+| Fresh | 512, 281, 265 | 307, 301, 239 | |
+| Resent in other batches after a flush | 1,496, 1,755, 1,328 | 817, 1,142, 769 | 2.7, 3.8, 3.2 |
+| New, between flushed points | 11,545, 10,278, 8,386 | 956, 1,056, 770 | 3.1, 3.5, 3.2 |
+| An hour late | 8,299 and 5,835 | 2,060, 2,941, 997 | 6.7, 9.8, 4.2 |
+
+The host took processor time in the first two runs of the new code, and not in the third.
 
 `go test ./internal/storage/hot/window -run xx -bench Suspects -benchtime 1x -meters 700000` times Apply alone, with six points of each meter. A resent point takes 280 to 300 ns on one replica, and a fresh one 19 to 28.
 If only every tenth meter resends, it takes 930 to 960, since whole pages are recalled for a tenth of their rows.
+In `BenchmarkWindow/resent`, where a sixteenth of the meters repeat 8 minutes, Apply fell from 105 to 77 ns over all points.
 
 ## What binds
 
