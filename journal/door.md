@@ -28,6 +28,24 @@ Each row is one run, on a machine that other work kept busy. Other changes lande
 **So the door alone did not help, and the credit was the larger fault.** I had expected the opposite. A leader granted its best 200 ms of *work*, and counted as work only the time in which it had an entry open.
 A full store spends much of its time elsewhere, while calls wait unread in its sockets. So the routers had seconds in flight, which no door can take back.
 
+## Against the goals
+
+Three later runs, at `33d775ff`, each first measured the capacity as the best 5 s of a rising load on a fresh cluster.
+
+| Capacity, M points/s | Distinct points/s from 100 to 300% | Share | Modest sender's longest wait |
+|--:|--:|--:|--:|
+| 2.99 | 2.50 | **0.84** | 0.38 s |
+| 2.30 | 2.50 | 1.09 | 0.36 s |
+| 2.54 | 2.42 | 0.95 | 0.39 s |
+
+The goal was 0.95 in all three. The goodput is steady, and the measure of capacity is not. In the last run 1.6% of the stored points were repeats, so the door wastes little. The stores' cores are full,
+and flushes take up to 14% of them, which the short run for the capacity hardly pays. Each point is still sent about twice at 300%.
+
+**After a stop of all nodes** for 20 s, at about two thirds busy, the stores replay for 8 s. Each batch was then sent on time and repeated by itself, beside the whole backlog. At first live points stayed 6 s behind for good.
+The repeats of the last 5 s counted as live too, and kept fresh batches waiting until those were refused in turn. The handicap now grows with the points' age. From 10 s after the replay, each second's p99 was then
+0.16 to 0.37 s, and about 0.8 s twice, in one run. **So the gate of 0.25 s is missed.** Points that overtake each other cost so much that the stores stay full, and a full store holds 150 ms of calls.
+Senders that keep their order have no live points until they have caught up.
+
 ## Credit
 
 | Rule | Outcome |
@@ -74,6 +92,13 @@ All of a router's budgets for writes are parts of one. Twelve senders of 30 MB w
 | Before | 537 | 1,131 | 587 | 1,530 |
 | Budgets from the limit; a bit for each refused line; bounded readings | 259 | 273 | 265 | 234 |
 | The collector leaves room for the program; large uploads go in turn | 216 | 214 | 219 | 231 |
+
+## What a point costs a router
+
+The door costs nothing that I can measure. `BenchmarkWrite/scattered` took 91, 91 and 96 ns a point at `4c6f07b7`, and takes 92, 93 and 95. Five shapes of calm traffic, three times each, stayed within the noise of a host that took up to a tenth of the time.
+
+With 100 shuffled points a request, on a busy machine, a router took 620 ns a point. A fifth is the one `send` of each answer, a seventh reading, a tenth each parsing and sorting into parcels, and a twentieth each placing, sheets and calls.
+I found nothing over 4% to take out, and left it. JSON went from 505 to 335 ns a reading, by having the decoder check each reading whole. A parser of JSON straight to records, by the shape of the last reading, would be next.
 
 ## What went, and what remains
 
