@@ -43,6 +43,7 @@ func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
 		`present_over_time(load[20m]) unless present_over_time(load[2m])`: 1, `sum by (__name__) ({meter=~".+"} > 5)`: 1, `sum(load @ end() - load offset 2m)`: 1,
 		`max(sum by (meter) ({meter=~".+"}))`: 1, `sum(max_over_time((load > time() / 1000)[10m:2m]))`: 1, `load > scalar(avg(abs(load)))`: 1,
 		`count(load{meter="none"} > 0) or vector(0)`: 1, `load{meter="007"} > ignoring (meter) load{meter="é"}`: 0, `load > on () group_left avg(load)`: 0,
+		`sum by (area) (label_replace(load, "area", "$1", "meter", "(.*)/.*"))`: 1, `count by (x) (label_join(load > 2, "x", "-", "meter", "__name__"))`: 1,
 		`max_over_time(sum(abs(load))[5m:1m])`: 0, `absent(load > 100)`: 0, `sum(label_replace(load{meter="é"}, "meter", "", "meter", ".*"))`: 0,
 	} {
 		var parts []part
@@ -77,6 +78,7 @@ func TestAFleetThatDoesNotFitTheEngineIsRankedSummedAndFiltered(t *testing.T) {
 	engine := NewEngine(query.NewReader(sched.Real{}, querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), fleet)))
 	for expr, want := range map[string]string{
 		`topk(1, max_over_time(load[5m]))`: `{meter="m200000"} => 200000 @[3600000]`, `sum(avg_over_time(load[5m]))`: `{} => 20000100000 @[3600000]`,
+		`count(sum by (digit) (label_replace(load, "digit", "$1", "meter", ".*(.)")))`: `{} => 10 @[3600000]`,
 		`load < 1`: `{__name__="load", meter="m000000"} => 0 @[3600000]`, `load >= 0`: errTooManySamples.Error(),
 	} {
 		r, got := every(0, 0, 3600), ""

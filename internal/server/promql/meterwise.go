@@ -93,8 +93,8 @@ func selects(node parser.Node) bool {
 	return selector || slices.ContainsFunc(parser.Children(node), selects)
 }
 
-// Functions whose names begin so look at several series together, or change their labels.
-var acrossSeries = []string{"absent", "histogram_", "info", "label_", "scalar", "sort", "vector"}
+// Functions whose names begin so look at several series together.
+var acrossSeries = []string{"absent", "histogram_", "info", "scalar", "sort", "vector"}
 
 // isMeterwise reports whether each series of the result has the label of one meter, and is made from that meter's series alone.
 func isMeterwise(node parser.Node) bool {
@@ -104,6 +104,10 @@ func isMeterwise(node parser.Node) bool {
 	case *parser.Call:
 		if slices.ContainsFunc(acrossSeries, func(start string) bool { return strings.HasPrefix(node.Func.Name, start) }) {
 			return false
+		}
+		if strings.HasPrefix(node.Func.Name, "label_") {
+			// What is kept of a part's series is charged as if their labels had the usual size.
+			return textsOf(node.Args[1])[0] != MeterLabel && isMeterwise(node.Args[0]) && longestLabel(node) <= usualLabelBytes
 		}
 	case *parser.BinaryExpr:
 		if m := node.VectorMatching; m != nil && (m.On != slices.Contains(m.MatchingLabels, MeterLabel) || len(m.Include) > 0) {
