@@ -64,6 +64,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [handover-turns](handover-turns.md) | A backlog that never went cold, and the keeper's parts |
 | [going-cold-on-a-slow-disk](going-cold-on-a-slow-disk.md) | Going cold on a slow disk |
 | [levelling-disks](levelling-disks.md) | A new store takes over stored bytes |
+| [a-query-is-a-value](a-query-is-a-value.md) | One plan in place of a method for each question |
+| [promql-on-the-stores](promql-on-the-stores.md) | PromQL with the labels, evaluated where the data is |
 | [promql-over-a-fleet](promql-over-a-fleet.md) | PromQL over more meters than its engine holds |
 | [records](records.md) | What a router sends a leader |
 | [repair-speed](repair-speed.md) | How fast a replica is copied |

@@ -51,7 +51,28 @@ The last row explains an old puzzle. A stream that was forked by ids fetched one
 
 ## Beside VictoriaMetrics
 
-[The benchmarks](../docs/benchmarks.md#beside-victoriametrics) have the table. What stands in the way of the rows that miss:
+`tools/peers/promql` gave both 100,000 meters for 40 minutes, and every answer agreed. The peer is 1.151, with `-influxSkipMeasurement -disablePerDayIndex -search.disableCache` and its limits raised.
+Each had the same three cores in turn, on a busy machine, with no writes running. These are milliseconds of processor time, the median of three rounds. The goal is a ratio of 0.5.
+
+| Query | `e01ba4ba` | `4879fc77` | VictoriaMetrics | Ratio |
+|---|--:|--:|--:|--:|
+| One meter | 0.8 | 0.8 | 0.4 | 2: **missed** |
+| 8 meters | 3.6 | 3.2 | 0.6 | 5.7: **missed** |
+| 500 meters | 53 | 36 | 16 | 2.2: **missed** |
+| The last point of all | 304 | 243 | 1,729 | 0.14 |
+| The fleet's mean by 5 minutes | 40 | 38 | 2,436 | 0.02 |
+| A threshold | 866 | 465, and up to 531 | 1,258 | 0.37 |
+| The top ten | 936 | 497 | 1,245 | 0.40 |
+| The mean of means | 1,390 | 566 | 1,087 | 0.52: **missed** |
+| The greatest deviation | 4,252 | 661 | 1,041 | 0.63: **missed** |
+| A feeder, by prefix | 20 | 5.3 | 8.3 | 0.64: **missed** |
+| A pattern | 1,361 | 31 | 9.3 | 3.3: **missed** |
+| The median now | 265 | 98 | 1,088 | 0.09 |
+
+With `-meters 4000000 -scattered`, the load of 80,000 transformers took 1.35, 1.42 and 1.45 s on three cores, and the goal is 1.5. Those runs alternated with a build from before `2333deba`, which took 4.5 to 5.2 s.
+Five earlier runs of nearly the same code took 1.37 to 1.80 s, and four of them **missed**. So the goal is met only narrowly. The median of the 4 million took 1.2 s.
+
+What stands in the way of the rows that miss:
 
 - **500 scattered meters** read a page in each of nine young blocks and five runs, and the system call and checksum are two fifths of that. Smaller pages, or a cache of them, would help.
 - **A pattern** is tested on every id of the open window and of the newest block, at 30 ns or so. VictoriaMetrics is likely to find the ids in its cache of matchers. Such a cache for each file would do the same here.
