@@ -1,6 +1,6 @@
 # Why does a zone's return after a short cut cause a storm?
 
-**It is not cured.** Two causes were mended, and the final code still met one storm in three returns. Every audit that finished was clean.
+**This did not cure it;** [feeding](feeding.md) has the later design. Two causes were mended, and the final code still met one storm in three returns. Every audit that finished was clean.
 
 ## The problem
 

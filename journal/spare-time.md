@@ -24,6 +24,8 @@ What "would have time left" means took four attempts. Runs on 30 one-core machin
 
 That was too strict for a host that had lost 68% of its time, whose peers had no room for a whole group. A leader that is over a second behind now takes any member with 20% idle.
 
+A store that has given way for lack of time asks for the lead back only once it too would have 20% left. Its idle time counts over 5 s, so that takes up to 6 s after its core is free again, where it took 3. Its test was eased to match.
+
 The leader goes by the last 0.3 s, in which a flush counts as spare. Otherwise every flush would look like an overload. At first a second without spare time was enough, even if no caller waited. That moved three leads in 25 s at delays of 8 to 38 ms, so it now takes three seconds.
 
 ## What trials with a cost found
@@ -58,4 +60,6 @@ Three one-core stores as processes, with packets of Ethernet's size and a progra
 | Three programs spin on a store's core | 12 | 0.13, 0.24, 0.20 |
 | A store's link is capped at 60 Mbit/s | 2.4 | 0.72, 0.84, 0.67; later 0.65, 0.72, 0.76 |
 
+With the other stores 75 to 85% busy, no heir had 20% left, and a stolen core made senders wait 2.7 s. After three seconds of shortage, 10% is now enough.
+Senders that offered up to 300% of the capacity moved no lead in three runs.
 The link took 1.19 s until a choked leader's delay counted double, since its handover has to pass through the same queue.

@@ -32,3 +32,5 @@ On `4c6f07b7`, 5 of 60 seeds fill an 8 MiB disk beside two of 32. The store alre
 | It leaves 8 times, and what checkpoints are owed unless it leaves 512 times (`a6c105b8`) | 1 |
 
 The last was undone, since it adds a number and leaves the bug. Size is a guess at whether the group needs this member. Its leader knows, and should say.
+
+**The rest.** A store that was fuller than its peers still lost its last byte on a tenth of the seeds. Its room was judged ten times a second, and a backlog took a fifth of the reserve in between. Entries now count as they are logged, and none of 120 seeds of `TestNoBacklogFillsTheSmallestDisk` fails.

@@ -10,7 +10,7 @@
 
 **Tests.** `TestANodeWithNoRoomFeedsOneReturningFollowerAtATime`, which fails without the fix, and `TestNoGroupWaitsForItsTurnToFeedWithoutEnd`.
 
-**The first runs on real processes showed nothing.** The host took up to 45% of each core. At the load at which the old program failed, the new one refused writes too, in a run that lacked slack before the cut. At a lower load both held. So `test/known/long/returning-zone-makes-the-others-refuse-writes.py` stays.
+**The first runs on real processes showed nothing.** The host took up to 45% of each core. At the load at which the old program failed, the new one refused writes too, in a run that lacked slack before the cut. At a lower load both held. [Feeding](../feeding.md) has since replaced the turns and their tests, and `test/fixed/long/returning-zone-makes-the-others-refuse-writes.py` has the steps.
 
 **On quiet cores** the script held once, with stores 62% busy, and failed once, at 70%.
 

@@ -41,6 +41,13 @@ func TestAPeerThatIsShortOfTimeShowsNoQueue(t *testing.T) {
 	}
 }
 
+func TestALittleTimeWillDoForALeaderThatStaysShort(t *testing.T) {
+	in, little := leadSituation{leads: 2}, bid{spare: 12, leads: 2}
+	if little.relieves(in, 70*ms, false) || !little.relieves(in, 70*ms, true) {
+		t.Error("the length of the shortage makes no difference")
+	}
+}
+
 func TestWhoTakesAGroupFromANodeThatIsLate(t *testing.T) {
 	// Each group has a load of 1 on a follower.
 	serving, wary := leadHealth{delay: 20 * ms, working: 3, load: 15}, leadHealth{delay: 20 * ms, working: 2, load: 12, wary: true}
@@ -65,7 +72,7 @@ func TestWhoTakesAGroupFromANodeThatIsLate(t *testing.T) {
 		var leader contender
 		var own, other examiner
 		moved := false
-		for now := uint64(1); now <= 100 && !moved; now++ {
+		for now := uint64(1); now < shortTicks && !moved; now++ {
 			c.own.leads.delay, c.other.unused = c.delay, c.other.spare
 			health, heirs := own.examine(c.own), other.examine(c.other)
 			in := leadSituation{

@@ -15,7 +15,7 @@ type spare uint64
 const (
 	// A node is short of time below shortSpare, and busy below easySpare.
 	shortSpare, easySpare spare = 10, 30
-	// An heir must not be left short. It needs ampleSpare if it would lead more groups than the leader did, unless callers wait long.
+	// An heir must not be left short. It needs ampleSpare if it would lead more groups than the leader did, unless the need is great.
 	ampleSpare spare = 20
 )
 
@@ -99,12 +99,13 @@ type bid struct {
 }
 
 // relieves reports whether a member would help a leader whose callers wait for some time.
-func (b bid) relieves(in leadSituation, waited time.Duration) bool {
+// lasting says that it has been short for shortTicks, so that senders may be falling behind where it cannot see them.
+func (b bid) relieves(in leadSituation, waited time.Duration, lasting bool) bool {
 	if waited > stallAfter && in.spare.short() && b.lastResort && !b.wary {
 		return true // The leader is far from keeping up, as on a host that has lost most of its time.
 	}
 	evens, needed := b.leads+1 < in.leads, shortSpare
-	if b.leads >= in.leads && waited <= urgentDelay {
+	if b.leads >= in.leads && waited <= urgentDelay && !lasting {
 		needed = ampleSpare
 	}
 	if b.leads > in.leads && !in.spare.short() && !in.choked {

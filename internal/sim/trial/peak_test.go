@@ -133,9 +133,9 @@ func TestAStolenCoreCostsAboutASecondAtThePeak(t *testing.T) {
 	})
 }
 
-func TestAnOverloadOfAllStoresMovesNoLead(t *testing.T) {
-	draw := func(w *sim.World) busyPlan { return drawPeak(w, pick(w, 3, 6), 25) }
-	atThePeak(t, draw, func(b *busySite) {
+func TestAnOverloadOfAllStoresMovesNoLeadAtThePeak(t *testing.T) {
+	breadth.FullOnly(t, "each seed takes 20 s")
+	atThePeak(t, anyPeak, func(b *busySite) {
 		b.surge = pick(b.World, 2.0, 3, 5)
 		surge := b.pass("surge", 4)
 		b.surge = 0.2

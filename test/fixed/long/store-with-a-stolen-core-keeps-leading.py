@@ -1,13 +1,9 @@
 #!/usr/bin/env python3
-"""Other programs take most of one store's core. It keeps leading, and collectors that flush every 50 ms fall many seconds behind.
+"""Other programs take most of one store's core. It must not keep leading while collectors that flush every 50 ms fall seconds behind.
 
-Promise: as README.md's known issue reads them: a write has its outcome within 4 s of being due.
 Steps: three one-core stores are about 60% busy. Three programs spin on one store's core for 30 s (the trigger).
 Expected: nothing is refused, and no batch waits over 4 s from when it is due.
-Got: nothing is refused, and each request is answered promptly, but the collectors fall behind.
 PACE=real has meters report every 15 s, and collectors flush every second. PACE=batches sends scattered ids, 5,000 at a time.
-Cause: a leader gives way only once its own delay passes 150 ms (internal/replication/consensus/relief.go). A collector that waits
-for each answer, and has a batch due every 50 ms, falls behind at a third of that.
 It needs 6 CPUs and 4 GB of memory, or 8 GB at the real pace.
 """
 from _load import *

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""When a zone returns after a cut of 15 s, bringing it up to date fills the other stores' cores, and they refuse live writes.
+"""When a zone returns after a cut of 15 s, bringing it up to date must leave the other stores time for live writes.
 
 Promise: one failed or cut-off node refuses no write.
 Steps: three one-core stores in three zones are about 65% busy, near the 60% that docs/sizing.md advises. One zone is cut off for 15 s
 (the trigger). Only the routers of the two other zones are judged.
 Expected: they refuse no write, and answer each write in 4 s and each read in 5 s.
-Got: see journal/bugs/a-returning-zone-fills-the-others-cores.md, which has the causes that are fixed and what is left.
 It needs 6 CPUs and 7 GB of memory.
 """
 from _load import *
