@@ -87,7 +87,7 @@ Every move adds its partitions to each node's timeline, and one each minute woul
 | Recent reads | One meter's p50 went from 4 to 7 ms with regional ids, where the front is not used. With scattered ids it fell, from 21 to 15 to 19 ms, since the stores have fewer packets. A scan of recent time has only the front's cores, which was not timed |
 | A failure's reach | By count: a lost group has a 16th of the meters and not a 936th, and is one of the front 58 times less often. With scattered ids any loss reaches every request anyway |
 | Tables of meters | By count: 40 million meters on 16 groups are 150 MB on each store, or 6% of what 4 GiB allows. The front widens at 60% |
-| A sudden step | Room for half as much again, and about 10 s to widen |
+| A sudden step | Room for half as much again, and 7 to 20 s to widen |
 | A backlog | Late points go to the front of their time, which cannot be widened. Not measured |
 
 ## On real processes

@@ -40,7 +40,7 @@ const (
 	FormatBackupLock Format = 5
 	// FormatMicroseconds has exports whose times count microseconds.
 	FormatMicroseconds Format = 5
-	// FormatFront has reports with stolen time and the fullness of a store's table of meters, and the write front that relies on them.
+	// FormatFront has version 5 of a node's report, the write front that relies on it, and the setting MinFront.
 	FormatFront Format = 5
 	// FormatNamedUploads has intents that name the objects which an upload may still create.
 	FormatNamedUploads Format = 5
