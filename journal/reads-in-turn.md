@@ -52,8 +52,23 @@ The release `4c6f07b7` and `3ee3c9e6` then ran alternately, three times each, on
 | Lists weigh 40, where they began with 25 | On a third of a core, beside overdue upkeep, four lists a second waited up to 31 s |
 | A page waits for a leader that is slow but getting on | It failed after a second, came back by way of the other members, and was made again. On 30 overloaded machines, each store's calls for pages rose from 42 a second to 378. With that and other changes they stayed level |
 
+## Bulk readers
+
+A scan of a range needs a tile of each window, which for 200 days is up to 6 MB. With 64 bulk readers on stores of one core, more scans are open than the read-ahead holds,
+and a page whose scan was closed reads its tiles again. In the runs above, stores read 5 to 60 bytes for each that readers got, and the release 11 to 17. I had made that worse:
+opening a scan counted as the page's work, so a page could end at its first meter. These are single runs of `tools/depth flood`, with one core for each process.
+
+| | Readers got, MB/s | Stores read | p99 in ms: a hot hour | A cold day | 500 meters |
+|---|--:|--:|--:|--:|--:|
+| Opening counts as work | 115 | 430 | 18 | 103 | 924 |
+| A page goes on for as long as it took to open | 202 | 321 | 16 | 84 | 716 |
+| Large scans may read 320 MiB ahead, in place of 144 | 203 | 270 | 15 | 79 | 661 |
+
+Then 64 clients each asked once for an aggregate of 189 cold days, by meter and day or by five minutes. The machine was busy, so only the outcomes compare.
+The release refused 15 and 16 of them in two runs. All were answered in each of three runs. Stores held up to 714 MiB under a limit of 1 GiB.
+
 ## What stands in the way
 
-**Cold scans that are not kept.** A scan of a range needs a tile of each window, which for 200 days is up to 6 MB. With 64 bulk readers on stores of one core, more scans are open than the read-ahead holds,
-and a page whose scan was closed reads its tiles again. Stores then read 5 to 60 bytes for each that readers got, and the release 11 to 17. With six cores and so larger pages, it was 1.1.
-The next design is for a store to serve a kept scan's pages one after another until its tiles are used up, before it opens another.
+On a third of a core, with going cold overdue, scans get about a twentieth of the core. Shared among 96 streams, that is one page each in over 20 s, so the known script still fails.
+Its queries for one meter take under half a second, where they took 8 s, and its lists took up to 5.3 s.
+The next design is for a store to serve a kept scan's pages one after another until its tiles are used up, and for routers to begin fewer streams while pages are that slow. Streams would then wait to begin, and not in the middle.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times queries for one meter beside lists, streams of whole regions, writes and data that goes cold. docs/benchmarks.md has the results.
+"""Times queries for one meter beside lists, streams of whole regions, writes and data that goes cold. journal/reads-in-turn.md has results.
 
     WATTSHED=./wattshed tools/readers/run.py [FLAGS OF main.go]
 

@@ -101,18 +101,19 @@ func (j *Job) Aside(wait func()) {
 	}
 	s := j.scheduler
 	left := s.rt.Elapsed()
-	outermost := s.stepAside(j, left)
-	if wait(); !outermost {
+	if !s.stepAside(j, left) {
+		wait()
 		return
 	}
+	used := j.used(left) // Its thread may go on to other tasks.
+	wait()
 	now := s.rt.Elapsed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	j.aside = false
 	s.activate(j.queue, now)
 	if now-left >= briefWait {
-		// Its thread has gone on to other tasks, so only the clock can tell what it had used.
-		s.endSlice(j, min(left-j.since, lease), now)
+		s.endSlice(j, used, now)
 		s.await(j, now)
 	}
 }

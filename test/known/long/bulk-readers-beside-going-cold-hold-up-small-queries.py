@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""While data goes cold and dozens of clients stream whole regions, small queries wait over 5 s on stores with busy cores.
+"""While data goes cold and dozens of clients stream whole regions, some streams pause for over 20 s on stores with busy cores.
 
 Steps: three stores each share a core with SPIN busy programs. They take 200,000 points a second, which go cold after 40 s.
 After 70 s, READERS clients each read all the time of
 one region, or of all, as readings or as sums by meter, one query after another (the trigger). Four times a second, other clients
 ask for one meter's hot points, for its cold ones, and for the cold sums of 500 meters.
 Expected: each small query is answered within 5 s. Each large read begins within 20 s and ends whole, or gets a 503 within 5 s.
-Got: small queries take up to 48 s or get a 503, and large ones stall for over 20 s. With SPIN=1 READERS=64 it holds.
+Got: one meter takes under half a second, but 500 can take just over 5 s, and a few large reads stall for over 20 s.
 It needs 6 CPUs.
 """
 from _load import *
