@@ -17,7 +17,7 @@ class is behind, or if no live work is ready. `docs/admission.md` has the weight
 | Way to stand back | Outcome |
 |---|---|
 | Keep time idle | The former design. It wastes that time, and fails when there is none |
-| `runtime.Gosched` | By the runtime's source, the caller goes before the network. Not built |
+| `runtime.Gosched` | The caller goes before the network: 999 of 1,000 messages were still unread when it went on |
 | Count the runnable goroutines, and sleep while there are any | A prototype. It cannot see what is unpolled, and each sleep is a millisecond |
 | **Wait on the poller, for an event that the job has raised itself** | Go polls exactly when it has nothing else to run. It takes one write and one poll. A test shows that what has arrived goes first |
 

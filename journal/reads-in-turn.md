@@ -70,5 +70,5 @@ The release refused 15 and 16 of them in two runs. All were answered in each of 
 ## What stands in the way
 
 On a third of a core, with going cold overdue, scans get about a twentieth of the core. Shared among 96 streams, that is one page each in over 20 s, so the known script still fails.
-Its queries for one meter take under half a second, where they took 8 s, and its lists took up to 5.3 s.
+Its queries for one meter take under half a second, where they took up to 8 s, but its lists took up to 5.3 and 8.6 s in two runs, since they too are short of their share.
 The next design is for a store to serve a kept scan's pages one after another until its tiles are used up, and for routers to begin fewer streams while pages are that slow. Streams would then wait to begin, and not in the middle.

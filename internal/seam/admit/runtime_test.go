@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
@@ -34,6 +35,9 @@ func TestStandingBackLetsWhatHasArrivedGoFirst(t *testing.T) {
 		}
 		if read.Load() <= sent {
 			missed++
+		}
+		for read.Load() <= sent { // Otherwise one suspension of the reader would count for every message until it ends.
+			time.Sleep(100 * time.Microsecond)
 		}
 	}
 	// The reader counts as waiting if the kernel suspends it within its system call.

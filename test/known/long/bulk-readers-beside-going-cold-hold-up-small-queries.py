@@ -6,7 +6,7 @@ After 70 s, READERS clients each read all the time of
 one region, or of all, as readings or as sums by meter, one query after another (the trigger). Four times a second, other clients
 ask for one meter's hot points, for its cold ones, and for the cold sums of 500 meters.
 Expected: each small query is answered within 5 s. Each large read begins within 20 s and ends whole, or gets a 503 within 5 s.
-Got: one meter takes under half a second, but 500 can take just over 5 s, and a few large reads stall for over 20 s.
+Got: one meter takes under half a second, but 500 take up to 9 s, and a few large reads may stall for over 20 s.
 It needs 6 CPUs.
 """
 from _load import *
