@@ -35,6 +35,17 @@ A shorter retention would then have made days of work overdue at once, taken hal
 **Memory is a tree** whose parts may add up to more than their parent, each with a floor. It has one mutex, taken once for a request or a page. The hot tier is measured each second, and caches give way to it.
 I first made every budget proportional to the limit. On a machine of 125 GB a store then held 3.9 GB, most of it read ahead, and streams stalled for longer, so reads stop at 1 GiB.
 
+## What it costs writes
+
+`wattshed bench --meters 3000000 --batch 5000 --saturate --duration 4m` ran on four cores, alternately before and after the fair queue. Nothing shows beyond the noise.
+
+| M points a second | | | | | | | Median |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 3.70 | 3.41 | 3.82 | 3.73 | 3.35 | 3.41 | 3.55 |
+| After | 3.32 | 3.48 | 3.89 | 4.16 | 3.38 | 3.85 | 3.67 |
+
+A job sees only its own process. Where several nodes share cores, the jobs of one no longer give way to the live work of another, and only the kernel shares the time between them.
+
 ## What remains
 
 The manual's page lists ten mechanisms. These are gone from stores and from reads: the room and its idle reserve; the lent, quick and overdue shares; the refusal of small queries by their wait;
