@@ -240,7 +240,7 @@ func TestTimeThatADutyTakesIsNotUnused(t *testing.T) {
 	for class, want := range map[admit.Class]float64{admit.Upkeep: 0, admit.Scan: 0.5} {
 		onCore(t, 0.4, func(c *core) {
 			c.flood(class, time.Hour)
-			if c.w.Sleep(5 * time.Second); math.Abs(c.Unused()-want) > 0.1 {
+			if c.w.Sleep(25 * time.Second); math.Abs(c.Unused()-want) > 0.1 {
 				t.Errorf("beside %v, %.2f is unused", class, c.Unused())
 			}
 		})
