@@ -32,6 +32,10 @@ var labelNames = []string{"feeder", "region"}
 
 // network is a cluster whose meters switch feeders, and move between groups.
 type network struct {
+	// eitherZero is set if the last expression picks among the results of an operator. Over a range, Prometheus gives those in the order
+	// of a map, so which of 0 and -0 it picks differs from run to run.
+	eitherZero bool
+
 	*querytest.Cluster
 	engine *Engine
 	points []querytest.Point
@@ -141,9 +145,12 @@ func (n *network) someExpression(functions ...string) string {
 	operated := func(expr string) string {
 		return fmt.Sprintf(n.oneOf("%s", "%s", "%s", "(%s) > 2.00007", "225.00007 >= (%s)", "(%s) * 2 - 1", "(%s) < bool 3 * 7.00007", "2 - (%s) / 4"), expr)
 	}
-	series := operated(n.someSeries(functions...))
+	plain := n.someSeries(functions...)
+	series := operated(plain)
 	by := n.oneOf("", " by (feeder)", " by (region, feeder)", " without (meter, hostname)", " without (meter, region)", " by (hostname)", " by (meter)")
-	switch aggregate := n.oneOf("", "sum", "avg", "min", "max", "count", "group", "stddev", "stdvar", "quantile", "topk", "nested", "joined"); aggregate {
+	aggregate := n.oneOf("", "sum", "avg", "min", "max", "count", "group", "stddev", "stdvar", "quantile", "topk", "nested", "joined")
+	n.eitherZero = series != plain && slices.Contains([]string{"min", "max", "quantile", "topk"}, aggregate)
+	switch aggregate {
 	case "":
 		return series
 	case "quantile":
@@ -168,7 +175,10 @@ func alike(a, b float64) bool {
 
 // check compares what the stores, the loader and batches of meters make of a request with Prometheus's own answer.
 func (n *network) check(t *testing.T, r Request) {
-	want := n.reference(t, r)
+	want, alike := n.reference(t, r), alike
+	if strict := alike; n.eitherZero && r.Step > 0 {
+		alike = func(a, b float64) bool { return a == b || strict(a, b) }
+	}
 	for _, way := range []string{"stores", "loader", "batches"} {
 		var got map[string]float64
 		use := func(result parser.Value, _ Notes) { got = samplesOf(result) }
