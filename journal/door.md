@@ -46,6 +46,16 @@ The repeats of the last 5 s counted as live too, and kept fresh batches waiting 
 0.16 to 0.37 s, and about 0.8 s twice, in one run. **So the gate of 0.25 s is missed.** Points that overtake each other cost so much that the stores stay full, and a full store holds 150 ms of calls.
 Senders that keep their order have no live points until they have caught up.
 
+Other shapes had one run each, with a clean audit unless it says otherwise.
+
+| Traffic | Outcome |
+|---|---|
+| 5 M points within 0.125 s, every 5 s | Each burst was stored in under 2 s. The modest sender waited 0.35 s at most |
+| One point a request, at twice what one core for all nodes can take | A level 39,000 a second |
+| 60 routers and 6 stores on three cores in all, at over twice their capacity | 730,000 points/s, falling to 420,000 within 30 s. The run was cut short, and I did not find the cause |
+| A store is killed at 2 M points/s | The longest wait was 263 ms, against 300 at `4c6f07b7` |
+| A late backlog beside live points | 487,000 points/s, against 451,000 |
+
 ## Credit
 
 | Rule | Outcome |
@@ -95,7 +105,8 @@ All of a router's budgets for writes are parts of one. Twelve senders of 30 MB w
 
 ## What a point costs a router
 
-The door costs nothing that I can measure. `BenchmarkWrite/scattered` took 91, 91 and 96 ns a point at `4c6f07b7`, and takes 92, 93 and 95. Five shapes of calm traffic, three times each, stayed within the noise of a host that took up to a tenth of the time.
+The door costs nothing that I can measure. `BenchmarkWrite/scattered` took 91, 91 and 96 ns a point at `4c6f07b7`, and takes 92, 93 and 95. Five shapes of calm traffic, three times each, stayed within the noise of a busy host.
+But large requests at 2 M points/s gave 1.46, 1.55 and 1.45 M points a CPU-second at `bf62ea6f`, against 1.24, 1.56 and 1.57 at `4c6f07b7`. That has all other changes since then, and I did not find which costs the 7%.
 
 With 100 shuffled points a request, on a busy machine, a router took 620 ns a point. A fifth is the one `send` of each answer, a seventh reading, a tenth each parsing and sorting into parcels, and a twentieth each placing, sheets and calls.
 I found nothing over 4% to take out, and left it. JSON went from 505 to 335 ns a reading, by having the decoder check each reading whole. A parser of JSON straight to records, by the shape of the last reading, would be next.

@@ -34,7 +34,10 @@ Nothing in steady traffic tells the two kinds apart, so something has to be dist
 | `4c6f07b7` | 376; 39, 66 | 199; 21, 56 |
 | `06171ee9` | 399; 38, 67 | **417**; 60, 109 |
 
-The pool is now the cheaper. Among collectors with their own connections, the busiest come back within 160 ms, so the router takes them for waiting senders and keeps to every beat. A pool hides them, and gets every second one.
+With 60 uneven routers and pools, at 1.5 M scattered points/s, three alternating runs gave 164, 181 and 176 at `4c6f07b7`, and 292, 301 and 263 at `bf62ea6f`. That includes [the relays](relays.md).
+The worst p99 rose from 87, 61 and 61 ms to 122, 121 and 304, the last while the host took time away.
+
+In the table, the pool is now the cheaper. Among collectors with their own connections, the busiest come back within 160 ms, so the router takes them for waiting senders and keeps to every beat. A pool hides them, and gets every second one.
 
 ## What it costs
 
