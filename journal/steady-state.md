@@ -54,6 +54,9 @@ These are nanoseconds a point over all replicas, with large requests, 500 querie
 "Before" is the first commit with the bound of filed times. The runs after had a full test suite beside them, on the same disk. Neither life run counts, since its queries fell behind.
 The fleet run after stalled once for 2.4 s, with idle cores, and we did not find out why.
 
+A later life run let overdue work gain weight at the run's speed, as it would in a real cluster. It answered every query and had no arrears, and gives a sum of 1,039 with 258 for queries.
+It does not count either. The four cores were full during each handover, when queries waited up to 17 s and a window's p99 was 783 ms.
+
 ## What each change gained
 
 | Change | Measured by | Before | After |
@@ -62,7 +65,7 @@ The fleet run after stalled once for 2.4 s, with idle cores, and we did not find
 | Shuffled lines: aiming at cells and reading numbers have no branch that they mislead | Apply in the same runs | 188 to 249 | 132 to 203 |
 | The same two | `BenchmarkWindow`, one replica, three alternating runs: leader; Apply | 143 to 173; 69 to 82 | 108 to 121; 50 to 55 |
 | Linked inputs are not read again to prove them | Their share of the seal's and the merges' profile | 8 | 0 |
-| A scarce page cache is kept for the runs | A query, in ms, in one brief run each. The second had no merge in its sample, so that is too much. With three times the cache it was 1.59 | 1.93 | 1.10 |
+| A scarce page cache is kept for the runs | A query, in ms, in one brief run each. The second had no merge in its sample, so that is too much. With three times the cache it was 1.59. The whole life run still reads 87 B a point and takes 2.0, so the gain there is not shown | 1.93 | 1.10 |
 | [Unusual points](recall.md), and [the gaps of an outage](outage-gaps.md) | | | |
 
 The bounds of filed times cost a calm flush about 3 ns a point on each replica at first. Their loop has since been tightened, and not timed alone.
