@@ -39,7 +39,7 @@ func TestALeadComesBackOnlyOnceItsCoreIsNoLongerStolen(t *testing.T) {
 			t.Error("the lead has moved again")
 		}
 		core.Stolen, core.Shared = 0, false
-		if g.write(10 * time.Second); g.replica(0).Leads() == 0 {
+		if g.write(6 * time.Second); g.replica(0).Leads() == 0 {
 			t.Error("the lead has not come back")
 		}
 	})
