@@ -68,7 +68,6 @@ func parse(args []string) (o options) {
 	flags.Int64Var(&o.DiskMiB, "disk-mib", 256, "run: the size of each small disk")
 	flags.IntVar(&o.Load.Fleet, "fleet", 0, "run: meters that the benchmark drives beside the recorded load, and then audits")
 	flags.IntVar(&o.Load.Flood, "flood", 0, "connections that overload the cluster in waves, and retry; their points are audited by count and sum")
-	flags.BoolVar(&o.Load.Fronted, "fronted", false, "run: let the write front narrow to one group; needs 8 stores")
 	flags.StringVar(&o.From, "from", "", "run: the program of an earlier release, from which the cluster is upgraded among the faults")
 	flags.BoolVar(&o.Backups, "backups", false, "run: make backups among the faults, and restore and read each")
 	flags.IntVar(&o.Cores, "cores", 0, "run: confine the nodes to so many of this program's processors, which leaves the others to a flood")

@@ -161,9 +161,6 @@ func (b *breaker) clusterConfig() (config local.Config, err error) {
 	if b.Load.Edits {
 		config.Settings = append(config.Settings, "--fields", strings.Join(append(record.Fields[:], editors.Fields[:]...), ","))
 	}
-	if b.Load.Fronted {
-		config.Settings = append(config.Settings, "--min-front", "1")
-	}
 	if b.Load.Spread == 0 {
 		return config, nil
 	}

@@ -94,14 +94,10 @@ func (c *Clients) ChangeScheme(random *rand.Rand, sending func()) {
 	}
 	change, ends := c.drawChange(random, open)
 	id := fmt.Sprintf("%s%x", c.record.Prefix, random.Uint64())
-	hold := ""
-	if c.Fronted { // A held range would keep its group in the front.
-		hold = fmt.Sprintf(`"hold":%d,`, 2*time.Second)
-	}
 	sending()
 	for range 2 {
 		var answer record.Change
-		call, _ := c.call(c.anyRouter(random), "/v1/schemes?precision=ns", fmt.Sprintf(`{"request_id":%q,%s"changes":[%s]}`, id, hold, change), &answer)
+		call, _ := c.call(c.anyRouter(random), "/v1/schemes?precision=ns", fmt.Sprintf(`{"request_id":%q,"changes":[%s]}`, id, change), &answer)
 		answer.Call, answer.RequestID, answer.Ends = call, id, ends
 		c.Note(func(r *record.Record) { r.Changes = append(r.Changes, answer) })
 	}

@@ -40,8 +40,6 @@ type Config struct {
 	Flood int
 	// Upgrading leaves out what the last release lacks: JSON, and the energy of a counter.
 	Upgrading bool
-	// Fronted leaves the autopilot free to narrow the write front, and to move it.
-	Fronted bool
 	// Ruinous says that there will be disasters: majorities that are rolled back or damaged, restored control, clones and older buckets.
 	Ruinous bool
 	// Edits adds meters whose points are imported, corrected and erased. Lake, if set, is the URL of a bucket to export them to.
