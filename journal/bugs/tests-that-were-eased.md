@@ -114,4 +114,4 @@ A tester of the fixes, a model that wrote none of these changes, judged them. A 
 | `4c44b4c3`, `buckets_test.go` | Right, but **weaker** than it need be | A purge must take erased rows out of a bucket that was put back, so the old check was wrong. The new one also excuses a row that only a refused delete named, or that a later replace stored. Meters that no delete named are checked as before |
 | The editors' `editor.go`, `feeders.go` and `register.go`; `holes_test.go`, `false_losses_test.go`, `shapes_test.go`, `lost_orders_test.go`, `lost_history_test.go` and `proof_test.go`; the mock in `TestABackupGivesUpOnlyWhenFailuresGoOn` | As strict | Earlier testers of the same session, all models, found so by reading |
 
-[A later check](../check-format-5.md#checks-that-had-been-eased) says which of the weaker ones format 5 has restored, and judges the tests that changed with it.
+[A later check](../check-format-5.md#checks-that-had-been-eased) says which of the weaker ones format 5 has restored, and judges the tests that changed with it. [The one after it](../check-overload.md#checks-that-had-been-eased) has the rest.
