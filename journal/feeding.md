@@ -36,6 +36,8 @@ These are single runs. The real ones have three one-core stores at 1 M points/s,
 The real runs differ by less than their noise. The router's door came in after the fourth row. That row's simulated gain may be chance, since the probation below kept its rule from acting.
 Three later real runs gave 0.82, 0.59 and 0.37 s, with survivors 68 to 76% busy during the cut, before interrupts. None refused a write.
 
+**The simulated gain did not last.** On the final code, five seeds had no storm, and a sixth ran out of time. The longest waits were 1.2 to 2.7 s at the cut, and 0.6 to 2.2 s after the return. Three seeds refused a few writes. The cause is not traced.
+
 ## Wrong guesses
 
 - **A vacant core is not a spare one.** Most of a byte's cost comes later, in the kernel. Sending at each vacant moment left the survivors no idle time, and reads waited 0.4 s. Sending now pays 3 ms of counted spare time for each megabyte, which leaves some whatever a byte costs.

@@ -60,6 +60,6 @@ Three one-core stores as processes, with packets of Ethernet's size and a progra
 | Three programs spin on a store's core | 12 | 0.13, 0.24, 0.20 |
 | A store's link is capped at 60 Mbit/s | 2.4 | 0.72, 0.84, 0.67; later 0.65, 0.72, 0.76 |
 
-With the other stores 75 to 85% busy, no heir had 20% left, and a stolen core made senders wait 2.7 s. After three seconds of shortage, 10% is now enough.
+With the other stores 75 to 85% busy, no heir had 20% left, and a stolen core made senders wait 2.7 s. After three seconds of shortage, 10% is now enough. The next run waited 0.3 s, but its stores were only 59% busy.
 Senders that offered up to 300% of the capacity moved no lead in three runs.
 The link took 1.19 s until a choked leader's delay counted double, since its handover has to pass through the same queue.

@@ -16,6 +16,8 @@ On the full cores, 30% of the stores' time went to looking in files for points t
 
 **The fix is not enough.** On quiet cores, with stores about 60% busy, the script still failed in two runs of two. The senders were 20 and 21 s behind, and 23 and 22 s behind 35 s later. So the lag hardly grows, but does not shrink.
 
+**With the router's door and counted spare time,** the script held in one run at 61% busy: a lag of 17 s went to none. At 70%, another rig still saw refusals after 22 s. So the case stays open.
+
 **Cost.** While a backlog within the late window lasts over 4 s, live writes can wait about 200 ms longer. On a busy host, the longest of a small sender in each 5 s rose from about 0.3 s to 0.6. Shorter bursts are served as before, and points older than the late window already had a lane of their own.
 
 **Considered.** Lifting the limits only while few points are live would strand the last senders once most had caught up. Renewing the quickest call from recent ones lets routers raise each other's baseline without bound.
