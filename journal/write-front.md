@@ -47,9 +47,17 @@ go test ./internal/sim/trial -v -run 'TestCensus$' -timeout 0 -census.stores 936
 | 999 | Scattered | 64, for 44 s | 105 to 136 | 177 to 286 | 711 | 419 |
 | 999 | Scattered | 32, for 12 s | 118 | 226, 243 | 757 | 338 |
 | 999 | Scattered | 32 and then 18, for 62 s | 70 to 132 | **244, rising to 580** | | |
+| 999 | The same, with `-census.lump 1048576` | 32, for 52 s | 59 to 108 | 131 to 199 | | |
+| 363 | Scattered, three times the load | 32 | 193 to 268 | **317 to 540** | 862 | **It collapsed** |
+| 363 | The same, with the lump | 32, and 43 after the cut | 185 to 192 | **271 to 328** | 942 | 328 |
+
+All 936 groups with scattered ids were too slow to simulate here. The prototype's census gave them a p99 of 259 ms. Every cluster's first 2 s had a p99 of about 300 ms.
 
 **The p99 that rises with time** came in the seconds in which a leader sent the copies of a flush, and those grow as the window fills. One simulated point stands for 40, so a piece of a file holds a core for as long as 40 real pieces would, with nothing
 in between. `-census.lump` bounds that at one real piece, which makes copies too cheap in all. The truth lies between, and only separate machines can say where. A narrow front does make each flush as many times larger as it is narrower.
+
+**Three times the load misses the gate.** The median leader stays just under the mark at which the front widens, and on such noisy hosts that already costs 300 ms. The next thing to try is a lower mark where time is stolen.
+Without the lump that run collapsed at the zone's return, to 2% of its load for the 10 s that were left. I did not trace that. Each piece of catch-up then holds a core for up to 0.3 s, as in the wait of 1,697 ms below.
 
 ## Sizing it
 
