@@ -51,7 +51,7 @@ go test ./internal/sim/trial -v -run 'TestCensus$' -timeout 0 -census.stores 936
 | 363 | Scattered, three times the load | 32 | 193 to 268 | **317 to 540** | 862 | **It collapsed** |
 | 363 | The same, with the lump | 32, and 43 after the cut | 185 to 192 | **271 to 328** | 942 | 328 |
 
-All 936 groups with scattered ids were too slow to simulate here. The prototype's census gave them a p99 of 259 ms. Every cluster's first 2 s had a p99 of about 300 ms.
+With all 936 groups and scattered ids, only the first 2 s could be simulated here. They stored 4% of the load, with a p99 of 2 s, where a front's first 2 s had about 300 ms. The prototype's census gave a calm p99 of 259 ms.
 
 **The p99 that rises with time** came in the seconds in which a leader sent the copies of a flush, and those grow as the window fills. One simulated point stands for 40, so a piece of a file holds a core for as long as 40 real pieces would, with nothing
 in between. `-census.lump` bounds that at one real piece, which makes copies too cheap in all. The truth lies between, and only separate machines can say where. A narrow front does make each flush as many times larger as it is narrower.
