@@ -43,7 +43,7 @@ and flushes take up to 14% of them, which the short run for the capacity hardly 
 
 **After a stop of all nodes** for 20 s, at about two thirds busy, the stores replay for 8 s. Each batch was then sent on time and repeated by itself, beside the whole backlog. At first live points stayed 6 s behind for good.
 The repeats of the last 5 s counted as live too, and kept fresh batches waiting until those were refused in turn. The handicap now grows with the points' age. From 10 s after the replay, each second's p99 was then
-0.16 to 0.37 s, and about 0.8 s twice, in one run. **So the gate of 0.25 s is missed.** Points that overtake each other cost so much that the stores stay full, and a full store holds 150 ms of calls.
+mostly 0.2 to 0.35 s. The worst second of three runs had 0.86, 0.89 and 2.7 s. **So the gate of 0.25 s is missed.** Points that overtake each other cost so much that the stores stay full, and a full store holds 150 ms of calls.
 Senders that keep their order have no live points until they have caught up.
 
 Other shapes had one run each, with a clean audit unless it says otherwise.
