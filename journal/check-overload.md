@@ -29,7 +29,7 @@ The brief's promises are unchanged. These are the ones that the new code could b
 | No data race in the code that now takes no lock | The program built with the race detector, under a flood and faults | None. That build missed every limit on time, and broke no promise on data |
 | Orders are in doubt only after a disaster | Seeds with edits, aimed at pauses | **Broke.** Fixed by `b16e5fb1` |
 
-About 1,070 new seeds of every kind of trial ran on eight commits from `60faec37` to `1a6b8bc5`, and 60 aimed ones on `5dc1f295`. Two failed, and are below. Only about 50 ran on the last of those commits.
+About 1,160 new seeds of every kind of trial ran on eight commits from `60faec37` to `1a6b8bc5`, and 60 aimed ones on `5dc1f295`. Two failed, and are below. 137 ran on the last of those commits. A fault run with edits and backups passed on `b58e45aa`.
 
 The map, the comparison and the oracle were scripts of a day, and are not kept. The simulator and the packages' own tests have the same checks on less data.
 
@@ -58,7 +58,7 @@ The other ten no longer set up, since the product now refuses their first step:
 | 1 | A late upload is refused |
 | 1 | A new token is not given. It seems to lack a ticket, but that was not traced |
 
-On `f9ec2ffd`, 57 of 61 scripts of memory, queries, disks and replicas held. The others were that 410, the late upload, a race that did not set up, and a sum by `label_replace` of 200,000 meters, which `65c25a3c` has since taken up.
+On `f9ec2ffd`, 57 of 61 scripts of memory, queries, disks and replicas held. The others were that 410, the late upload, a race that did not set up, and a sum by `label_replace` of 200,000 meters, which holds since `65c25a3c`.
 
 ## Tests that others changed
 
