@@ -204,8 +204,10 @@ func (k *Keeper) count(r Readings, now time.Duration) {
 		s.Guessed = s.Guessed || r.Unstopped == 0
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
 		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.Jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
-		if r.Nodes.mostPrefer(k.Live(now), k.time(now)+int64(s.Jump)) && s.Jump-s.Followed > cluster.SmallJump {
-			s.JumpFor = 0 // Nothing shows that a jump which most nodes deny has lasted since then.
+		live, shown := k.Live(now), k.time(now)+int64(s.Jump)
+		denied := r.Nodes.mostPrefer(live, shown) || heard(r.Stores).mostPrefer(live, shown)
+		if denied && s.Jump-s.Followed > cluster.SmallJump {
+			s.JumpFor = 0 // Nothing shows that a jump which most nodes, or most stores, deny has lasted since then.
 		}
 	}
 }

@@ -34,6 +34,8 @@ type rig struct {
 	unstopped int64
 	// rightMeters makes points bear the true time. Otherwise they bear whatever the live time is.
 	rightMeters bool
+	// uptime is how long control's members have run.
+	uptime time.Duration
 }
 
 func newRig(t *testing.T) *rig { return &rig{T: t, settings: cluster.DefaultSettings()} }
@@ -41,7 +43,7 @@ func newRig(t *testing.T) *rig { return &rig{T: t, settings: cluster.DefaultSett
 func (r *rig) now() int64 { return int64(10_000*day + r.elapsed) }
 
 func (r *rig) readings() Readings {
-	read := Readings{Control: Clocks{Count: 3}, Nodes: Clocks{Count: len(r.errs)}, Borne: never}
+	read := Readings{Control: Clocks{Count: 3}, Nodes: Clocks{Count: len(r.errs)}, Borne: never, Uptime: r.uptime}
 	if r.rightMeters {
 		read.Borne = r.now()
 	}

@@ -217,3 +217,16 @@ func TestAPowerCutExplainsNoJumpThatCameBeforeIt(t *testing.T) {
 		t.Errorf("the horizon is %v ahead", ahead)
 	}
 }
+
+// With a store silent, the right clocks are no majority of all nodes.
+func TestAJumpThatTheStoresDenyIsNotDatedBackToAStop(t *testing.T) {
+	r := newRig(t)
+	r.rightMeters, r.uptime = true, time.Minute
+	jumped := errs{day, day, day, 0, 0, silent, 0}
+	for _, next := range []step{run(time.Second, all(0)), stop(10 * time.Second), run(2*time.Second, jumped), run(time.Minute, all(0))} {
+		next(r)
+	}
+	if ahead := r.ahead(r.clock.Horizon); ahead != r.settings.Reach() {
+		t.Errorf("the horizon is %v ahead", ahead)
+	}
+}
