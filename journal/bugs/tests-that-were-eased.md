@@ -115,3 +115,10 @@ A tester of the fixes, a model that wrote none of these changes, judged them. A 
 | The editors' `editor.go`, `feeders.go` and `register.go`; `holes_test.go`, `false_losses_test.go`, `shapes_test.go`, `lost_orders_test.go`, `lost_history_test.go` and `proof_test.go`; the mock in `TestABackupGivesUpOnlyWhenFailuresGoOn` | As strict | Earlier testers of the same session, all models, found so by reading |
 
 [A later check](../check-format-5.md#checks-that-had-been-eased) says which of the weaker ones format 5 has restored, and judges the tests that changed with it. [The one after it](../check-overload.md#checks-that-had-been-eased) has the rest.
+
+Two scenarios changed after those checks, and nobody but their editor has judged them.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestAnOldBucketIsNotSwept`, and the drill's test beside it | A blank counts as swept, both where a sweep is awaited and where none may happen | A sweep now leaves a blank, so the wait never ended and the checks could miss a deletion |
+| `TestARouterThatServesWhatItCanStaysReadyWithoutControl` | The cluster gets six partitions, and the ready router must store a point | Its one partition was on the store that it killed. The router could store nothing, and was ready only because it counted groups with no partition |

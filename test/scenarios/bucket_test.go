@@ -1,7 +1,6 @@
 package scenarios_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -80,6 +79,12 @@ func (s *switchedStore) objects(containing string) (names []string) {
 		return nil
 	})
 	return names
+}
+
+// swept reports whether an object is gone, or has a blank in its place.
+func (s *switchedStore) swept(name string) bool {
+	info, err := os.Stat(filepath.Join(s.dir, name))
+	return err != nil || info.Size() == 0
 }
 
 // backUp copies the bucket to another folder. Objects never change, so links will do.
@@ -197,16 +202,16 @@ func TestAnOldBucketIsNotSwept(t *testing.T) {
 	store.awaitMore(3)
 	image, early := store.backUp(""), store.objects(".raw.")
 	store.await("some have been merged and swept", func() bool {
-		return slices.ContainsFunc(early, func(name string) bool { return len(store.objects(name)) == 0 })
+		return slices.ContainsFunc(early, store.swept)
 	})
 
 	store.serve(image)
-	restored := store.objects(".raw.")
+	restored := slices.DeleteFunc(store.objects(".raw."), store.swept)
 	r.awaitProblem("cold_damaged", true)
 	r.checkCold("of its", "--url", r.RouterURLs()[0])
 	store.awaitMore(6) // By then a sweep has passed.
 	for _, name := range restored {
-		if len(store.objects(name)) == 0 {
+		if store.swept(name) {
 			t.Errorf("the restored %s was deleted", name)
 		}
 	}
@@ -248,7 +253,7 @@ func TestADrillOnCopiedDisksCostsTheOriginalNothing(t *testing.T) {
 	drill := &rig{T: t, config: r.config, acked: maps.Clone(r.acked)}
 	drill.config.Dir = filepath.Join(t.TempDir(), "drill")
 	r.must(os.CopyFS(drill.config.Dir, os.DirFS(r.config.Dir)))
-	inherited := store.objects(".raw.")
+	inherited := slices.DeleteFunc(store.objects(".raw."), store.swept)
 	drill.resume()
 	stop = drill.load(drill.api)
 	store.awaitMore(9)
@@ -263,7 +268,7 @@ func TestADrillOnCopiedDisksCostsTheOriginalNothing(t *testing.T) {
 	r.awaitProblem("bucket_rival", true)
 	r.must(localtest.Contains(r.metrics("s1"), "\nwattshed_cold_rivalled_groups 1\n"))
 	for _, name := range inherited {
-		if _, err := os.Stat(filepath.Join(store.dir, name)); errors.Is(err, fs.ErrNotExist) {
+		if store.swept(name) {
 			t.Errorf("%s was deleted while two clusters needed it", name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
@@ -74,6 +75,7 @@ func TestHealthFollowsFailuresWithNoTraffic(t *testing.T) {
 
 func TestARouterThatServesWhatItCanStaysReadyWithoutControl(t *testing.T) {
 	r := start(t, local.Config{Controls: 1, Stores: 6})
+	time.Sleep(time.Until(r.split("d", "h", "m", "r", "w"))) // Each group gets a partition.
 	r.judged("r1", "ok")
 
 	r.Process("c1").Kill()
@@ -86,6 +88,10 @@ func TestARouterThatServesWhatItCanStaysReadyWithoutControl(t *testing.T) {
 	r.Process("s1").Kill()
 	r.judged("r1", "failing", "control_unreachable", "no_horizon")
 	r.checks(http.StatusOK)
+	stored := func(meter string) bool { return r.send(r.via("r1"), []key{{meter, time.Now().UnixNano()}}) == nil }
+	if !slices.ContainsFunc([]string{"a", "e", "i", "n", "s", "x"}, stored) {
+		t.Error("the router is ready, and stores no point")
+	}
 
 	r.must(r.Process("c1").Start())
 	r.must(r.Process("s1").Start())
