@@ -50,12 +50,11 @@ type choice struct {
 	at int64
 }
 
-// moment says whose labels a choice tests.
+// moment says whose labels a choice tests. The zero value tests each row's own.
 type moment uint8
 
 // The numbers are sent, and a store of cluster format 4 takes any but 0 for atEnd.
 const (
-	ofEachRow moment = 0
 	// atEnd counts a meter throughout with the labels that it has at the time in the field at.
 	atEnd moment = 1
 	// upToEnd is like atEnd, but any labels that it has had from the survey's since on will do.
