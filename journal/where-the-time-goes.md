@@ -73,3 +73,44 @@ These runs have 9 generators, and pooled, shuffled collectors. Each had other ho
 The short late window costs far more than I had thought: with it a calm store sends 10 MB a second, and without it 5. Stolen time is mostly a store's own doing. It is 1% at 40% busy, and 20 to 25% at full load.
 
 In every collapse the messages doubled while the points halved. No single reaction caused that. Each was a question, a retry or a shortcut that is cheap when one node does it, and that 60 routers did at once.
+
+## With the door, the ledger and relays
+
+The code is `50eb270e`, with the plans and the short windows of the first table. These are single runs again, on other hosts.
+
+**With large requests** the job ran to its end, and its audit was clean. The gate is still missed.
+
+| Large requests | Before | Now | The limit |
+|---|--:|--:|--:|
+| A write's wait before the kill: half; 99% | 145; 530 ms when calm, and 500; 1,900 in the heatwave | About 145; 240 to 850 ms | 8 ms |
+| The worst 99th percentile after one store was killed | 34 s | 6.4 s, and over in about 30 s | |
+| One meter's read: half; 99% | 43 ms; 129 s | 31 ms; 17 s | 6 ms |
+| Failed queries | 4,050 | 1,615 | 0 |
+| Members dropped from sync | 1,449 | 322 | |
+
+**With collectors** it held 2.7 million points a second, and the heatwave's 4.0 for about 30 s. **From second 220 it collapsed** to between 0.8 and 2.2. Seven of the nine generators gave up near second 320, so the audit is not whole. The first one's share was clean.
+
+| Calls to groups, ms | Half | 90% | 99% |
+|---|--:|--:|--:|
+| Collectors, calm | 70 | 142 | 277 |
+| Large requests, calm | 43 | 88 | 167 |
+| Large requests, heatwave | 41 | 91 | 180 |
+
+| % of the time, without the busiest tenth of the hosts | Computing | Sending | On disk | Stolen | Waiting | Messages/s |
+|---|--:|--:|--:|--:|--:|--:|
+| Stores: collectors, calm | 32 | 38 | 0.8 | 11 | 19 | 1,201 |
+| Stores: large requests, calm | 26 | 38 | 1.2 | 10 | 25 | 1,316 |
+| Stores: large requests, heatwave | 22 | 34 | 0.9 | 6 | 37 | 1,069 |
+| Routers: large requests, heatwave | 7 | 20 | 0 | 1 | 73 | |
+
+The last are now less far behind: in the heatwave the slowest store's 99th percentile was 195 ms, and the middle store's 123. Calm calls are slower than they were, at 43 ms for 29.
+
+### What stands between this and the limit
+
+| Obstacle | Evidence | To try |
+|---|---|---|
+| Sending still costs more than computing | A packet takes 0.1 ms of a core here | Fewer stores for each request: the [write front](write-front.md) has not run on separate machines |
+| Stores have no room with these windows | They are 81% busy before the heatwave, and background work fell 132 s behind | Seal and upload fewer bytes. With the default windows a store sends half as much |
+| One full store holds up all requests | In the collapse one store had no idle time. Every request has points for it | Its lead has no idle heir, so only fewer points for its group would help |
+| Overload still adds work | In the collapse routers were 80% busy. Clients asked each for `/ready` 200 times a second, and a store got 230 calls of queries | Share one check among a process's clients. It is not known whether these are the cause or an effect |
+| Reads starve on a full store | Their 99th percentile is 17 s | Not traced |
