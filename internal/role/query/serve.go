@@ -75,7 +75,12 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 		c.askedWork, req.work = req.work, min(req.work, c.fairWork())
 	}
 	job := c.beginJob()
-	defer job.End()
+	defer func() {
+		queued, aside := job.Waited()
+		c.noteWait(ForProcessor, queued)
+		c.noteWait(ForStorage, aside)
+		job.End()
+	}()
 	if err := c.stopped(); err != nil {
 		return nil, err
 	}

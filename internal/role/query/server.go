@@ -45,6 +45,7 @@ type Server struct {
 	scheduler *admit.Scheduler
 	sums      *admit.Budget
 	coldScans coldScans
+	waits     waitTotals
 	// These start at the values of their constants, and tests lower them.
 	stretchBytes int64
 	maxStretches int
@@ -205,7 +206,7 @@ func (c *Call) AwaitTurn() error {
 		return nil
 	}
 	c.queued.Store(true)
-	err := c.turns.await(c.rt, c.place, c.turns.take, c.unwanted)
+	err := c.Await(ForTurn, func() error { return c.turns.await(c.rt, c.place, c.turns.take, c.unwanted) })
 	c.queued.Store(false)
 	c.hasTurn = err == nil
 	return err

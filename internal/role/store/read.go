@@ -129,7 +129,12 @@ func (s *Store) readPage(r *consensus.Replica, lastAck cluster.LastAck, call *qu
 	if err := call.AwaitTurn(); err != nil {
 		return nil, err
 	}
-	applied, confirm, err := r.ReadAhead(readTimeout)
+	var applied consensus.Machine
+	var confirm func() error
+	err := call.Await(query.ForLog, func() (err error) {
+		applied, confirm, err = r.ReadAhead(readTimeout)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +156,7 @@ func (s *Store) readPage(r *consensus.Replica, lastAck cluster.LastAck, call *qu
 	source.Release()
 	err = m.borrower.blame(err)
 	damaged := r.Files.Damage(err)
-	if deposed := confirm(); deposed != nil {
+	if deposed := call.Await(query.ForMajority, confirm); deposed != nil {
 		return nil, deposed
 	}
 	if _, coded := errors.AsType[*rpc.Error](err); err == nil || coded || damaged || m.closed.Load() {

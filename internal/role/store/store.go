@@ -157,6 +157,7 @@ type Stats struct {
 	Annexes, LatePoints, UnmirroredLatePoints int64
 	// ColdBytes, ColdUntiledBytes and ColdDamaged count the groups that the node leads, so that they add up over a cluster.
 	ColdBytes, ColdUntiledBytes, ColdDamaged, ColdReads, ColdBytesWritten int64
+	PageWaits                                                             []query.Waited
 	Cold                                                                  ColdStats
 }
 
@@ -171,6 +172,7 @@ func pointsOfAnnexes(annexes []catalog.Annex) (points int64) {
 func (s *Store) Stats() Stats {
 	total := Stats{PointsApplied: s.host.Tally(), LogBytes: s.host.LogBytes(), Mending: s.host.Mending(), Budget: s.budgetStats()}
 	total.ColdReads, total.ColdBytesWritten = s.tier.Traffic()
+	total.PageWaits = s.pages.Waits()
 	view := s.agent.View()
 	for _, r := range s.host.Replicas() {
 		if r.Group == cluster.ControlGroup {

@@ -31,6 +31,8 @@ type Job struct {
 	place      time.Duration // in its queue, where the lowest is first
 	earlier    time.Duration // how long its query had run before it, or is expected to
 	ran        time.Duration
+	queued     time.Duration // how long it has waited for slices
+	away       time.Duration // and how long aside
 	signal     sched.Signal
 
 	// These describe its present slice.
@@ -110,7 +112,7 @@ func (j *Job) Aside(wait func()) {
 	now := s.rt.Elapsed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	j.aside = false
+	j.aside, j.away = false, j.away+now-left
 	s.activate(j.queue, now)
 	if now-left >= briefWait {
 		s.endSlice(j, used, now)
@@ -136,6 +138,14 @@ func (j *Job) Ran() time.Duration {
 		return 0
 	}
 	return j.ran
+}
+
+// Waited returns how long the Job has waited for slices, and how long it has been aside. It is for the Job's own task.
+func (j *Job) Waited() (queued, aside time.Duration) {
+	if j == nil {
+		return 0, 0
+	}
+	return j.queued, j.away
 }
 
 // End finishes the Job.

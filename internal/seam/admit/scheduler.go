@@ -197,7 +197,7 @@ func (s *Scheduler) await(j *Job, now time.Duration) {
 	j.since, j.place = now, j.nextPlace(now)
 	q.waiting = insertBy(q.waiting, j, func(j *Job) time.Duration { return j.place })
 	now = s.awaitTurn(j, now, sched.After(s.rt, limit))
-	q.waiting = without(q.waiting, j)
+	q.waiting, j.queued = without(q.waiting, j), j.queued+now-j.since
 	s.running = append(s.running, j)
 	j.startClock(now)
 	s.wakeFirst(now)

@@ -126,6 +126,10 @@ func storeMetrics(m metrics, s store.Stats) {
 	m.gauge("cold_versions_kept_groups", "Those groups whose expired data the bucket keeps versions of.", s.Cold.VersionsKept)
 	m.counter("cold_written_bytes", "Bytes written to the cold tier, merges included.", s.ColdBytesWritten)
 	m.counter("cold_reads", "Range reads of the cold tier, by queries, merges and the scrub.", s.ColdReads)
+	for _, w := range s.PageWaits {
+		m.add(prometheus.CounterValue, "page_wait_seconds_total", "Time that pages of queries have waited on this store, by their size and by what for.",
+			w.Total.Seconds(), prometheus.Labels{"size": w.Size, "for": w.For})
+	}
 }
 
 func admissionMetrics(m metrics, scheduler *admit.Scheduler, memory *admit.Memory) {
