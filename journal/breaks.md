@@ -60,9 +60,24 @@ These are milliseconds from `tools/energycost.py`, in three alternating runs on 
 In profiles, 55 to 83% of a store's time goes to reading the tiers. Leaving out the search for silent meters, which was the first suspect, changed nothing that could be told from the noise.
 What would remove the cost is not built: each block could list the meters that have a fall or a steep step, so that the day ahead need not be decoded.
 
+## A sound step that undoes a fall
+
+A register that reports every 15 s read 0.8 kWh low for an hour. Its fall was a break, but its return was a sound step beyond the 96 readings, and counted with no mark. Reading a little high gives the same in the other order, which no one had listed.
+
+| Rule | Why it was not chosen |
+|---|---|
+| Mark a day on each side of every break | One false zero would mark three daily bills whole |
+| The same, only for a fall that one sound step could undo | After a standstill or a gap a sound step may be hundreds of kWh, so the bound is either unsafe or nearly every fall |
+| Mark only the steps as large as the fall | A summary knows its largest step but not when it came, and so does a link that a store sends. `estimated_part` would depend on how the readings were cut |
+| Leave out falls that a short detour explains | A meter that updates hourly "returns" at its next update, and then truly returns later |
+| Mark each hour that rises by as much as the fall | It needs no new figure, but one glitch of 0.5 kWh marks two days of an ordinary house |
+
+So an hour within a day of a fall is marked if its largest sound step is at least half the fall. Half lets a `net` total's own movement hide in either step. Links now end at each hour and carry their largest step, which summaries already kept.
+The example marks the hours of the fall and of the return, and none between. The 22,000 troubled meters miss by the same 90 MWh. The price is that a query needs the day before its range as well as the day after.
+
 ## Wrong guesses
 
-- A false spell was thought to end with a break. But two hours at a false 0 make a return of 200 kWh sound, by the allowance for standing still. Such a step now ends a detour too. A return of one sound step after over 96 moving readings is still unmarked.
+- A false spell was thought to end with a break. But two hours at a false 0 make a return of 200 kWh sound, by the allowance for standing still. Such a step now ends a detour too. A return of one sound step after over 96 moving readings stayed unmarked until [the rule below](#a-sound-step-that-undoes-a-fall).
 - Any two opposite breaks within a day were first taken for a spell, which would mark the hours between two unrelated false zeros. Breaks that a short detour explains pair no further.
 - An exchange restarted the time for which a total had stood still, so a meter that updates hourly got a break at its next update. The test against true counts found it.
 - Registers were first refused until the cluster had format 5. The check of a rolling upgrade bills throughout, so both sides still speak the older form of note until then.

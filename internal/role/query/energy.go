@@ -68,7 +68,7 @@ func (r *Reader) energySurvey(field int, hold time.Duration) (*survey, error) {
 func (r *Reader) openEnergy(ctx context.Context, q plan.Plan, field int, grouping plan.Group, s *survey) (*Answer, error) {
 	q.Skip = plan.Only(field)
 	if s.terms.Kind.Quantity.IsTotal() {
-		s.margins = r.marginsOf(ctx, q, s)
+		s.margins = r.marginsOf(q, s)
 		if len(q.Meters) > 0 && len(q.Tests)+len(grouping.By) == 0 {
 			s.named = q.Meters
 		} else {

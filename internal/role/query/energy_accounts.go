@@ -18,8 +18,9 @@ type account struct {
 	stays []stay
 	rest  energy.Remainder
 	bytes int
-	// read is the time of which it has all the readings.
-	read point.Span
+	// read is the time of which it has all the readings. unread says for each side whether it lacks some that could not be read.
+	read   point.Span
+	unread [2]bool
 	// silent is set if the groups have sent nothing of it. Its stays are the whole range until its labels have been read.
 	silent bool
 }
@@ -78,7 +79,7 @@ func (b *energyBooks) join(c *account) (cursor, error) {
 			return nil, err
 		}
 	}
-	b.roll.stays = c.stays
+	b.roll.stays, c.rest.Read, c.rest.Unread = c.stays, c.read, c.unread
 	breaks := b.integrator.Finish(&c.rest)
 	switch b.warn(); {
 	case b.refusal != nil || !b.survey.byMeter:

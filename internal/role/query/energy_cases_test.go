@@ -69,7 +69,7 @@ type energyRow struct {
 	estimated, warned                       bool
 }
 
-func energyRows(t *testing.T, c *querytest.Cluster, q querytest.EnergyQuery) (all map[int64]energyRow, _ error) {
+func energyRows(t *testing.T, c query.Agent, q querytest.EnergyQuery) (all map[int64]energyRow, _ error) {
 	a, err := query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q.Planned())
 	if err != nil {
 		return nil, err
@@ -159,6 +159,31 @@ func TestHoursOfFalseZerosAreMarkedInEveryRangeThoughTheirEndIsNoBreak(t *testin
 	}
 }
 
+// One end of each fault is a sound step, hours from the other.
+func TestTheSoundStepThatUndoesAFallIsMarkedAndTheHoursBetweenAreNot(t *testing.T) {
+	const perHour, first, last = 240, 2, 25
+	for _, off := range []int{-800, 800} {
+		points := readingsOf(longBegin, 15*second, seriesOf(30*perHour, func(i int) float64 {
+			if first*perHour+perHour/2 <= i && i < last*perHour+perHour/2 {
+				return float64(5e6+i*5+off) / 1000
+			}
+			return float64(5e6+i*5) / 1000
+		})...)
+		c := energyCluster(kindOf(t, "register"), alternating(t, longBegin+9*oneHour), points)
+		for _, coldBelow := range []int64{longBegin - oneDay, longBegin + 5*oneHour, longEnd} {
+			coolBelow(c, coldBelow)
+			for _, hour := range []int64{0, first, 12, last, 27} {
+				q := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}}
+				q.From, q.To = longBegin+hour*oneHour, longBegin+(hour+1)*oneHour
+				rows, err := energyRows(t, c, q)
+				if row := rows[q.From]; row.estimated != (hour == first || hour == last) || !row.estimated && row.value != 1.2 {
+					t.Errorf("off by %d Wh, hour %d gives %+v: %v", off, hour, row, err)
+				}
+			}
+		}
+	}
+}
+
 // A store books the middle of a long range by itself, and leaves its ends to the router. The false zeros cross from one to the other.
 func TestALongRangeKeepsTheEnergyOfAFalseStandstillWhereverItLies(t *testing.T) {
 	const hours, perHour = 144, 60
@@ -195,6 +220,7 @@ func TestAnExchangeThatASummaryHidesIsExactOrMarked(t *testing.T) {
 		{"register", 105.7, true}, {"register", 100.6, true}, {"net", 100.7, false}, {"net", 100.65, true},
 	} {
 		var tiers []energyRow
+		var listed []int
 		for _, coldBelow := range []int64{longBegin - oneDay, longEnd} {
 			cluster := energyCluster(kindOf(t, c.kind), alternating(t), points)
 			coolBelow(cluster, coldBelow)
@@ -206,12 +232,31 @@ func TestAnExchangeThatASummaryHidesIsExactOrMarked(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			tiers = append(tiers, rows[longBegin])
+			tiers, listed = append(tiers, rows[longBegin]), append(listed, countBreaks(t, cluster, q))
+		}
+		if listed[1] < listed[0] {
+			t.Errorf("a %s that ends at %v has %d breaks hot, and %d cold", c.kind, c.final, listed[0], listed[1])
 		}
 		if hot, cold := tiers[0], tiers[1]; cold.estimated != c.marked || !cold.estimated && cold != hot {
 			t.Errorf("a %s that ends at %v gives %+v hot, and %+v cold", c.kind, c.final, hot, cold)
 		}
 	}
+}
+
+func countBreaks(t *testing.T, c *querytest.Cluster, q querytest.EnergyQuery) (count int) {
+	a, err := query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q.Reduced(plan.Breaks{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	rows, err := a.Next()
+	for ; rows != nil; rows, err = a.Next() {
+		count += len(rows.Times)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return count
 }
 
 func TestAMeterWithNoReadingNearTheRangeCountsForTheFeedersOfItsTime(t *testing.T) {
@@ -289,7 +334,7 @@ type history struct {
 	faulty bool
 }
 
-// troubledHistory returns one whose faults each cause a break, and last under a day or, if only one end is a break, under 96 readings.
+// troubledHistory returns one whose faults each cause a break, and last under a day.
 func troubledHistory(rng *rand.Rand, clean bool) (h history) {
 	every := []int64{15, 15, 60, 300, 900, 3600}[rng.IntN(6)] * second
 	readings, pace := max(700, min(9000, 6*oneDay/every)), max(1, []int64{200, 3000, 40_000}[rng.IntN(3)]*every/oneHour)
@@ -301,17 +346,18 @@ func troubledHistory(rng *rand.Rand, clean bool) (h history) {
 			level, used, pending = level+pending, used+pending, 0
 		}
 		if spell--; spell < -200 && i < readings-200 && rng.Int64N(readings) < 4 {
-			switch fault := rng.IntN(7); {
+			switch fault := rng.IntN(9); {
 			case fault == 0 || clean:
 				initial := 5e6 + rng.Int64N(5e6)
 				exchange := energy.Exchange{At: at - rng.Int64N(every), Final: point.FromDecimal(level, 3), Initial: point.FromDecimal(initial, 3)}
 				h.facts.Exchanges, level, spell = append(h.facts.Exchanges, exchange), initial, 0
 			case fault == 1:
 				level, spell, h.faulty = level/2, 0, true
-			case fault == 2:
-				// Its end may be a sound step.
-				drop := 3*pace*updatesEvery + 1 + rng.Int64N(900)
-				spell, falsify, h.faulty = 1+rng.Int64N(95), func(wh int64) int64 { return wh - drop }, true
+			case fault == 2 || fault > 6:
+				// It reads a little low or high, so one of its ends may be a sound step.
+				off := (3*pace*updatesEvery + 1 + rng.Int64N(900)) * []int64{-1, -1, 1}[rng.IntN(3)]
+				longest := []int64{95, min(readings-i-100, oneDay/every-1)}[min(1, fault-2)]
+				spell, falsify, h.faulty = 1+rng.Int64N(longest), func(wh int64) int64 { return wh + off }, true
 			default:
 				falsify = []func(int64) int64{
 					func(int64) int64 { return 0 }, func(int64) int64 { return 4_294_967_295 },

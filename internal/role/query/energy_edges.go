@@ -1,8 +1,6 @@
 package query
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"math"
 	"slices"
@@ -21,8 +19,6 @@ const (
 	mostWaiting, mostWaitingBytes = 4096, 16 << 20
 	// Each stretch of the outskirts is outskirtsGrowth times as long as the last.
 	firstOutskirts, outskirtsGrowth = 26 * hour, 8
-	// The margins suit meters that report at one of these intervals, or more often.
-	frequentReports, usualReports = 18 * time.Second, 15 * time.Minute
 	// coldPatience is how long an answer of hot time waits for outskirts that are cold.
 	coldPatience = 3 * time.Second
 )
@@ -35,17 +31,12 @@ const (
 
 // marginsOf returns how far around a range all the meters of a total are best read. That is less than most need if it would otherwise
 // take a group, a lost span or a tier that the range can do without.
-func (r *Reader) marginsOf(ctx context.Context, q plan.Plan, s *survey) (margins [2]int64) {
+func (r *Reader) marginsOf(q plan.Plan, s *survey) (margins [2]int64) {
 	view, hold := r.View(), int64(s.terms.Hold)
 	if s.terms.OnlyBreaks || q.From >= q.To || !view.Formed() {
 		return margins
 	}
-	// A day more costs little if it is cold, or of a few meters.
-	cold := edgesOf(view).cold
-	before, after := energy.Margins(usualReports)
-	if short, _ := energy.Margins(frequentReports); q.From-short >= max(0, cold) && !listsFew(q.Scan) && r.reportsOften(ctx, q, short) {
-		before = short
-	}
+	cold, before, after := edgesOf(view).cold, energy.Margin, energy.Margin
 	if near := q.From - hold; near >= cold {
 		before = min(before, q.From-roundUp(max(0, cold), int64(s.terms.Bucket)))
 	}
@@ -59,19 +50,6 @@ func (r *Reader) marginsOf(ctx context.Context, q plan.Plan, s *survey) (margins
 		return len(groupsOf(view.Timeline.Touching(sel))) == groups && len(view.Lost(sel)) == 0
 	}
 	return [2]int64{earlierSide: flag(isFree(within(before, 0)), before), laterSide: flag(isFree(within(0, after)), after)}
-}
-
-// reportsOften reports whether most of a query's first few meters have enough readings in so much time before its range.
-func (r *Reader) reportsOften(ctx context.Context, q plan.Plan, margin int64) bool {
-	const sample = 8
-	var often, all int
-	q.From, q.To, q.Wanted, q.Memory, q.Timeout = q.From-margin, q.From, sample, 0, min(downTimeout, cmp.Or(q.Timeout, DefaultTimeout))
-	r.eachRow(ctx, q, program{op: opSumByMeter, survey: &survey{choice: choice{moment: atEnd}, errand: errand{labelsBefore: q.To}}}, func(sum *Rows) bool {
-		f := &sum.Fields[0]
-		often, all = often+int(flag(f.Counts[0] > energy.Guard, 1)), all+1
-		return all < sample
-	})
-	return 2*often > all
 }
 
 // around returns the bounds of a span with some time before and after it.
@@ -170,14 +148,20 @@ func (b *energyBooks) complete(side int) error {
 		}
 		var lacking []*account
 		for i := range b.waiting {
-			if c := &b.waiting[i]; !c.read.Contains(next.From) && b.accountLacks(c)[side] {
-				lacking, c.read = append(lacking, c), point.Span{From: min(c.read.From, next.From), To: max(c.read.To, next.To)}
+			if c := &b.waiting[i]; !c.read.Contains(next.From) && !c.unread[side] && b.accountLacks(c)[side] {
+				lacking = append(lacking, c)
 			}
 		}
 		if len(lacking) == 0 {
 			continue
 		}
-		if known, err := b.tryOutskirts(lacking, next); !known {
+		known, err := b.tryOutskirts(lacking, next)
+		for _, c := range lacking {
+			if c.unread[side] = !known; known {
+				c.read = point.Span{From: min(c.read.From, next.From), To: max(c.read.To, next.To)}
+			}
+		}
+		if !known {
 			if b.survey.terms.Kind.Quantity.IsTotal() {
 				b.all.Estimated, a.Figures.LacksOutskirts = true, true
 			}

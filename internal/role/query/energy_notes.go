@@ -158,6 +158,7 @@ func appendLinks(note []byte, links []energy.Link) []byte {
 		note, last, gap = appendValue(appendInts(note, l.Time-last-gap), l.Value), l.Time, l.Time-last
 		if hasFigures {
 			note = appendValue(appendValue(appendInts(note, l.Steps, l.Time-l.StillSince), l.Gain.Value()), l.Loss.Value())
+			note = appendValue(note, point.FromFloat(l.Largest))
 		}
 	}
 	return note
@@ -174,6 +175,7 @@ func (p *parser) links() (links []energy.Link) {
 		}
 		if head&linkHasFigures != 0 {
 			l.Steps, l.StillSince, l.Gain, l.Loss = p.Int(), last-p.Int(), energy.AmountOf(p.number()), energy.AmountOf(p.number())
+			l.Largest = p.number().Float()
 		}
 		if last < 0 || gap < 0 || l.Steps < 1 || l.Steps > math.MaxInt64/piecesPerNote/piecesPerNote || l.StillSince < 0 || l.StillSince > last {
 			p.Fail()

@@ -381,6 +381,19 @@ func TestPastEnergyDoesNotWaitForALaterGroupThatIsDown(t *testing.T) {
 	}
 }
 
+func TestTheRowsNearTimeThatCannotBeReadAreMarked(t *testing.T) {
+	const moved = longBegin + 40*oneHour
+	c := &timed{Cluster: energyCluster(kindOf(t, "register"), alternating(t, moved), readingsOf(longBegin, fiveMinutes, seriesOf(40*12, func(i int) float64 { return float64(i) })...))}
+	c.Current.Clock.Time, c.Current.Nodes = moved+oneHour, []cluster.Node{{Identity: cluster.Identity{Name: "s"}, Down: true}}
+	c.Current.Clock.Horizon, c.Current.Groups = c.Current.Clock.Time, []cluster.Group{{}, {ID: 1}, {ID: 2, Members: []cluster.Member{{Node: "s"}}}}
+	q := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}}
+	q.From, q.To = longBegin, longBegin+30*oneHour
+	rows, err := energyRows(t, c, q)
+	if far, near := rows[q.From], rows[q.To-oneHour]; err != nil || far.estimated || !near.estimated || near.part != near.value {
+		t.Errorf("the first row is %+v, and the last %+v: %v", far, near, err)
+	}
+}
+
 func TestSilentRegistersAmongThousandsAreUnplacedOrTheAnswerIsAnEstimate(t *testing.T) {
 	// The readings lie beyond the margins of the range.
 	const meters, far = 9000, 20 * oneHour

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	millisecond, second = int64(time.Millisecond), int64(time.Second)
+	millisecond, second, hour = int64(time.Millisecond), int64(time.Second), int64(time.Hour)
 	// exactPlaces is how many decimal places a value may have if its product with whole milliseconds is to be exact.
 	exactPlaces = point.MaxScale - 3
 )

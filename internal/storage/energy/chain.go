@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -14,15 +13,18 @@ import (
 // Whether a total's step is in doubt depends on steps far before and after it, which may lie in other groups. So a meter's readings
 // first become a chain of Links, which is short where nothing happens, and are counted only once the chain is whole.
 
-// A Link is a reading of a total, and the steps that lead to it from the Link before. If those are several, they lie in one Place.
+// A Link is a reading of a total, and the steps that lead to it from the Link before. If those are several, they lie in one Place,
+// and once the chain has been refined they end in one hour.
 type Link struct {
 	point.Reading
-	Steps   int64
-	Verdict Verdict
+	Steps int64
 	// Parts are what the steps add, unless the Link is Open.
 	Parts
+	// Largest is the size of the largest of several Sound steps. It is not set while their readings are kept.
+	Largest float64
 	// StillSince is a time from which the total is known to have had this value.
 	StillSince int64
+	Verdict    Verdict
 	// Guessed is set if summaries cannot give the steps or the reading. Booked is set if the Link has been counted.
 	Guessed, Booked bool
 
@@ -53,6 +55,14 @@ func (l *Link) follow(before *Link) {
 	if l.Verdict == Sound && l.Parts == (Parts{}) && !restarts {
 		l.StillSince = min(l.StillSince, before.StillSince)
 	}
+}
+
+// largest returns the size of a Sound Link's largest step.
+func (l *Link) largest() float64 {
+	if l.Steps == 1 {
+		return l.Gross().Float()
+	}
+	return l.Largest
 }
 
 // chain is the Integrator of the totals.
@@ -190,6 +200,9 @@ func (n *chain) hidden(row *Row) Link {
 	l.Gain = difference(from.Value, to.Value, point.Zero).minus(l.Loss)
 	rate := least(n.facts.Rates, from.Time, to.Time, n.Kind.Rate)
 	l.Verdict, l.Guessed = n.judgeHidden(row, &l, rate, to.Time-from.Time)
+	if l.Largest = l.Gross().Float(); flow.Quantity.IsTotal() {
+		l.Largest = min(l.Largest, flow.Largest.Float())
+	}
 
 	// Which of the steps an exchange covers is not known. It rose by no more than the largest.
 	var offset Amount
@@ -198,21 +211,18 @@ func (n *chain) hidden(row *Row) Link {
 		offset.join(difference(e.Initial, e.Final, point.Zero))
 	}
 	if len(exchanges) > 0 && l.Verdict == Sound {
-		size, largest, mayFall := offset.Float(), l.Gross().Float(), n.Kind.Quantity == point.Net
-		if flow.Quantity.IsTotal() {
-			largest = min(largest, flow.Largest.Float())
-		}
+		size, largest, mayFall := offset.Float(), l.Largest, n.Kind.Quantity == point.Net
 		mayBreak := (size > 0 || mayFall) && math.Abs(size)+largest > n.limit(rate, flow.ShortestGap)
 		// How much of a net total's offset is import depends on its step.
 		mayTurn := mayFall && size != 0 && largest > 0
-		l.Guessed = l.Guessed || mayBreak || mayTurn
+		l.Guessed, l.Largest = l.Guessed || mayTurn, largest+math.Abs(size)
 		if offset.isNegative() && !mayFall {
 			l.Gain.join(offset)
 		} else {
 			l.take(offset)
 		}
 		mustFall := !mayFall && (l.Gain.isNegative() || size < -largest)
-		if mustFall || math.Abs(size) > n.limit(rate, to.Time-from.Time+longestStill)+largest {
+		if mustFall || mayBreak {
 			l.Verdict = Broken
 		}
 	}
@@ -277,12 +287,8 @@ func (n *chain) resolve(links []Link) (broken bool) {
 	return broken
 }
 
-// Margins returns how far before and after a range the readings of a total are needed, if it has no break and reports at an interval.
-// A false spell in the range would end with a break within a day, so only later time must be searched for one.
-func Margins(interval time.Duration) (before, after int64) {
-	steps := (Guard + 2) * int64(interval)
-	return steps, max(steps, longestSpell)
-}
+// Margin is how far around a range the readings of a total are needed, if it has no break and reports at least every 15 minutes.
+const Margin = longestSpell + 2*hour
 
 // Lacks implements Integrator.
 func (n *chain) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
@@ -291,18 +297,19 @@ func (n *chain) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
 		return true, true
 	}
 	n.facts = r.Facts
-	steps, sides := int64(Guard), point.Span{From: of.From, To: later(of.To, longestSpell)}
+	// Any break within a day of the hours in which the range's steps end could mark them.
+	lastEnd := of.To
+	if i := slices.IndexFunc(links, func(l Link) bool { return l.Time >= of.To }); i > 0 {
+		lastEnd = links[i].Time
+	}
+	steps, sides := int64(Guard), point.Span{From: earlier(hourOf(of.From), longestSpell+1), To: later(hourOf(lastEnd), longestSpell+hour)}
 	switch broken := n.resolve(links); {
 	case n.terms.OnlyBreaks && broken:
 		steps, sides = 1, point.Span{From: earlier(of.From, longestStill), To: of.To}
 	case n.terms.OnlyBreaks:
 		steps, sides = 0, of
 	case broken:
-		steps, sides = contextSteps, point.Span{From: earlier(of.From, contextTime), To: later(of.To, contextTime)}
-	}
-	// A standstill that ends by catching up may have begun with a break.
-	if i := slices.IndexFunc(links, func(l Link) bool { return l.Parts != Parts{} }); i > 0 && links[i].catchesUp && links[i].Time > of.From {
-		sides.From = min(sides.From, earlier(links[i].Time, longestSpell+1))
+		steps, sides = contextSteps, point.Span{From: earlier(of.From, contextTime), To: max(sides.To, later(of.To, contextTime))}
 	}
 	var before, after int64
 	for i := 1; i < len(links) && links[i].Time <= of.From && before < steps; i++ {
@@ -325,6 +332,9 @@ func (n *chain) Finish(r *Remainder) []Break {
 			n.refine()
 		}
 		n.estimate(r.Links)
+	}
+	if r.Unread != [2]bool{} {
+		markNearUnread(r)
 	}
 	for i := 1; i < len(r.Links) && !n.terms.OnlyBreaks; i++ {
 		n.book(&r.Links[i-1], &r.Links[i])

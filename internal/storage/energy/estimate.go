@@ -15,11 +15,16 @@ type Break struct{ Before, After point.Reading }
 // spell among mostPairs pairs of them.
 const mostAhead, mostPairs = 64, 1 << 18
 
+// tie keeps rounding from deciding between equal sizes.
+const tie = 1e-7
+
 // verdicts is the memory in which a chain works out what its breaks mean.
 type verdicts struct {
 	breaks []Break
 	// broken has the index of each break's Link, and unanswered of those that no short detour explains.
 	broken, unanswered []int
+	// falls has the least fall of each hour that has any.
+	falls []fall
 	// ends is room for the Links that may end a long detour.
 	ends []int
 	// positions has the number of steps up to the end of each Link, and counted the import plus export of the sound ones.
@@ -31,6 +36,7 @@ type verdicts struct {
 func (n *chain) estimate(links []Link) {
 	n.survey(links)
 	n.markGuards(links)
+	n.markReturns(links)
 	n.unanswered = n.unanswered[:0]
 	free := 1 // the first Link that is in no detour
 	for b := 0; b < len(n.broken); {
@@ -152,13 +158,11 @@ func (n *chain) isDetour(links []Link, i, j int) bool {
 			least = max(least, n.Kind.Slack)
 		}
 	}
-	// The margin keeps rounding from deciding a tie.
-	const margin = 1e-7
-	if size <= least+margin {
+	if size <= least+tie {
 		return false
 	}
 	rise, sound := n.across(links, first, last)
-	return sound && size > math.Abs(rise.Float())+margin
+	return sound && size > math.Abs(rise.Float())+tie
 }
 
 // across returns what one step across some Links would add, and whether that would be sound or a wrap.

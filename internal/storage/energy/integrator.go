@@ -92,6 +92,9 @@ type Remainder struct {
 	Facts Facts
 	Runs  []Run
 	Links []Link
+	// Unread says whether a total lacks readings before its Links, and after them, that could not be read. Read is the time that could.
+	Unread [2]bool
+	Read   point.Span
 }
 
 // IsEmpty reports whether the meter has had no reading.

@@ -10,8 +10,8 @@ import (
 const (
 	// Guard is how many steps on each side of a break are in doubt.
 	Guard = 96
-	// longestSpell is how long after a break another may undo it.
-	longestSpell = int64(24 * time.Hour)
+	// longestSpell is how long after a break another step may undo it.
+	longestSpell = 24 * hour
 	// longestStill bounds the time before a step that counts as its own, because the total stood still.
 	longestStill = int64(2 * time.Hour)
 	// A wrap is a break if it is more than is sound in widestWrap.
@@ -39,18 +39,8 @@ func (r *rule) fits(size, most float64) bool {
 // step returns what the step between two readings adds, and whether it is sound. The total had stood at the first since some time.
 // A break adds nothing, unless it is a wide wrap.
 func (r *rule) step(from, to point.Reading, stillSince int64) (adds Amount, sound bool) {
-	exchanges, level := r.facts.exchangesIn(from.Time, to.Time), from.Value
-	var old Amount
-	for _, e := range exchanges {
-		old.join(difference(level, e.Final, point.Zero))
-		level = e.Initial
-	}
-	rise := func(modulus point.Value) Amount {
-		all := difference(level, to.Value, modulus)
-		all.join(old)
-		return all
-	}
-	rate, plain := r.rateAt(to.Time), rise(point.Zero)
+	exchanges := r.facts.exchangesIn(from.Time, to.Time)
+	rate, plain := r.rateAt(to.Time), riseOver(exchanges, from.Value, to.Value, point.Zero)
 	most := r.limit(rate, to.Time-from.Time+min(from.Time-stillSince, longestStill))
 	switch size := plain.Float(); {
 	case r.fits(size, most):
@@ -59,11 +49,21 @@ func (r *rule) step(from, to point.Reading, stillSince int64) (adds Amount, soun
 	case r.Kind.Quantity == point.Counter && len(exchanges) == 0 && r.fits(to.Value.Float(), most):
 		return AmountOf(to.Value), true
 	case r.Kind.Modulus > 0:
-		if wrap := rise(point.FromFloat(r.Kind.Modulus)); r.fits(wrap.Float(), most) {
+		if wrap := riseOver(exchanges, from.Value, to.Value, point.FromFloat(r.Kind.Modulus)); r.fits(wrap.Float(), most) {
 			return wrap, wrap.Float() <= r.limit(rate, widestWrap)
 		}
 	}
 	return Amount{}, false
+}
+
+// riseOver returns the rise from one value to another across some exchanges, plus a modulus.
+func riseOver(exchanges []Exchange, from, to, modulus point.Value) (all Amount) {
+	for _, e := range exchanges {
+		all.join(difference(from, e.Final, point.Zero))
+		from = e.Initial
+	}
+	all.join(difference(from, to, modulus))
+	return all
 }
 
 // isPlain reports whether a step is sound by its two readings alone, and adds just their difference.

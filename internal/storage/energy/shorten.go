@@ -17,7 +17,8 @@ func (n *chain) shorten() {
 	}
 }
 
-// refine splits the run's Links near its breaks, as far as their readings have been kept, and joins those that are far from any.
+// refine splits the run's Links by the hour and near its breaks, as far as their readings have been kept. It joins those of an hour that
+// are far from any.
 func (n *chain) refine() {
 	run := n.rest.Links[n.run:]
 	// ahead has the number of steps from the end of each Link up to the next break.
@@ -29,24 +30,36 @@ func (n *chain) refine() {
 		}
 	}
 	out, behind, mayJoin := n.spare[:0], int64(0), false
+	put := func(l *Link, far bool) {
+		if !far || !mayJoin || !n.join(&out[len(out)-2], &out[len(out)-1], l) {
+			out = append(out, *l)
+		}
+		mayJoin = far
+	}
 	for i := range run {
 		l := &run[i]
 		if l.Verdict != Sound {
-			out, behind, mayJoin = append(out, *l), 0, false
+			put(l, false)
+			behind = 0
 			continue
 		}
 		head, tail := max(0, Guard-behind), max(0, Guard-ahead[i])
-		// A step that catches up stays even once it is booked, since the standstill before it may not be.
-		far := head+tail == 0 && !l.catchesUp && (l.Booked || !l.Guessed && !run[i-1].Guessed)
-		switch {
-		case far && mayJoin && n.join(&out[len(out)-2], &out[len(out)-1], l):
-		case far || l.kept == 0:
-			out = append(out, *l)
-		default:
-			out = n.split(out, l, head, tail)
+		behind += l.Steps
+		if l.kept == 0 {
+			// A step that catches up stays even once it is booked, since the standstill before it may not be.
+			put(l, head+tail == 0 && !l.catchesUp && (l.Booked || !l.Guessed && !run[i-1].Guessed))
+			continue
 		}
-		out[len(out)-1].kept = 0
-		behind, mayJoin = behind+l.Steps, far
+		for from := int64(0); from < l.Steps; {
+			far, to := from >= head && from < l.Steps-tail, from+1
+			if far {
+				to = l.Steps - tail
+			}
+			part := n.partOf(l, from, to)
+			part.follow(&out[len(out)-1])
+			put(&part, far)
+			from += part.Steps
+		}
 	}
 	n.rest.Links, n.spare = append(n.rest.Links[:n.run], out...), out
 	n.keptTimes, n.keptIntegers = n.keptTimes[:0], n.keptIntegers[:0]
@@ -54,7 +67,7 @@ func (n *chain) refine() {
 
 // join makes a Sound Link stand for the next too, and reports whether it could.
 func (n *chain) join(before, l, next *Link) bool {
-	if l.Booked != next.Booked {
+	if l.Booked != next.Booked || hourOf(l.Time) != hourOf(next.Time) {
 		return false
 	}
 	if !l.Booked {
@@ -62,24 +75,24 @@ func (n *chain) join(before, l, next *Link) bool {
 			return false
 		}
 	}
+	l.Largest = max(l.largest(), next.largest())
 	l.add(next.Parts)
 	l.Reading, l.Steps, l.StillSince, l.Guessed = next.Reading, l.Steps+next.Steps, next.StillSince, next.Guessed
 	return true
 }
 
-// split appends a Link as one for each of so many first and last steps, and one for the rest.
-func (n *chain) split(out []Link, l *Link, head, tail int64) []Link {
+// partOf returns the Link of a kept Link's steps from one number up to another, or of as many of them as end in one hour.
+func (n *chain) partOf(l *Link, from, to int64) Link {
 	first := int64(l.kept) - l.Steps - 1
-	times, integers := n.keptTimes[first:l.kept], n.keptIntegers[first:l.kept]
-	for from, to := int64(0), int64(0); from < l.Steps; from = to {
-		if to = from + 1; from >= head {
-			to = max(to, l.Steps-tail)
-		}
-		part := linkOf(times[from:to+1], column.Scaled{Integers: integers[from : to+1], Scale: int(l.scale)}, n.Kind.Quantity == point.Net)
-		part.follow(&out[len(out)-1])
-		out = append(out, part)
+	times, integers := n.keptTimes[first+from:first+to+1], n.keptIntegers[first+from:]
+	var largest int64
+	end, nextHour := 1, later(hourOf(times[1]), hour)
+	for ; end < len(times) && (end == 1 || times[end] < nextHour); end++ {
+		largest = max(largest, integers[end]-integers[end-1], integers[end-1]-integers[end])
 	}
-	return out
+	part := linkOf(times[:end], column.Scaled{Integers: integers[:end], Scale: int(l.scale)}, n.Kind.Quantity == point.Net)
+	part.Largest = decimal(largest, int(l.scale)).Float()
+	return part
 }
 
 // bookMiddle counts the Links that lie so deep in the run that nothing outside it bears on them, and reports whether there are any.

@@ -25,20 +25,27 @@ type total struct {
 	broken   []bool
 }
 
-// between returns what one step from a reading to a later one would add, and whether it would be sound.
-func (m *total) between(i, j int) (adds float64, sound bool) {
+// rise returns by how much the total rose from a reading to a later one, and whether an exchange lies between them.
+func (m *total) rise(i, j int) (rise float64, exchanged bool) {
 	a, b := m.readings[i], m.readings[j]
-	for i > 0 && m.stoodStill(i) && a.time-m.readings[i].time < int64(2*time.Hour) {
-		i--
-	}
-	rate := cmp.Or(factAt(m.facts.Rates, b.time), m.Rate)
-	most := m.Slack + rate*(time.Duration(b.time-a.time)+min(time.Duration(a.time-m.readings[i].time), 2*time.Hour)).Hours()
-	rise, exchanged := b.value-a.value, false
+	rise = b.value - a.value
 	for _, e := range m.facts.Exchanges {
 		if a.time < e.At && e.At <= b.time {
 			rise, exchanged = rise+e.Final.Float()-e.Initial.Float(), true
 		}
 	}
+	return rise, exchanged
+}
+
+// between returns what one step from a reading to a later one would add, and whether it would be sound.
+func (m *total) between(i, j int) (adds float64, sound bool) {
+	a, b := m.readings[i], m.readings[j]
+	rise, exchanged := m.rise(i, j)
+	for i > 0 && m.stoodStill(i) && a.time-m.readings[i].time < int64(2*time.Hour) {
+		i--
+	}
+	rate := cmp.Or(factAt(m.facts.Rates, b.time), m.Rate)
+	most := m.Slack + rate*(time.Duration(b.time-a.time)+min(time.Duration(a.time-m.readings[i].time), 2*time.Hour)).Hours()
 	rounded := func(x float64) float64 { return math.Round(x*1e7) / 1e7 }
 	switch rise, wrap := rounded(rise), rounded(rise+m.Modulus); {
 	case math.Abs(rise) <= most && (rise >= 0 || m.Quantity == point.Net):
@@ -144,6 +151,7 @@ func (m *total) estimate() (adds []float64, doubted []bool) {
 			open = append(open, i)
 		}
 	}
+	m.markReturns(mark)
 	for n, i := range open {
 		for _, j := range open[n+1:] {
 			if m.readings[j].time-m.readings[i].time > day {
@@ -156,6 +164,37 @@ func (m *total) estimate() (adds []float64, doubted []bool) {
 		}
 	}
 	return adds, doubted
+}
+
+// markReturns marks the steps that end in each hour within a day of a fall, if one of those is sound and half its size.
+func (m *total) markReturns(mark func(first, last int)) {
+	hourOf := func(i int) int64 { return m.readings[i].time / int64(time.Hour) }
+	largest := map[int64]float64{}
+	for i := 1; i < len(m.readings); i++ {
+		if !m.broken[i] {
+			largest[hourOf(i)] = max(largest[hourOf(i)], math.Abs(m.adds[i]))
+		}
+	}
+	doubted := map[int64]bool{}
+	for i := 1; i < len(m.readings); i++ {
+		if !m.broken[i] {
+			continue
+		}
+		fall, _ := m.rise(i-1, i)
+		if fall = -fall; m.Quantity == point.Net {
+			fall = math.Abs(fall)
+		} else if fall < 0 {
+			fall += m.Modulus
+		}
+		for hour := hourOf(i) - 24; fall > 0 && hour <= hourOf(i)+24; hour++ {
+			doubted[hour] = doubted[hour] || largest[hour] > 0 && largest[hour] > fall/2-1e-8
+		}
+	}
+	for i := 1; i < len(m.readings); i++ {
+		if doubted[hourOf(i)] {
+			mark(i, i)
+		}
+	}
 }
 
 // addTotal adds all the readings of a register, a net or a counter.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A register that reports every 15 s reads 0.8 kWh low for an hour, and counts on meanwhile. Its fall is a break. Its return is a sound
-step, and lies beyond the 96 readings that the break marks. So it counts as energy, with no mark.
+step, and lies beyond the 96 readings that the break marks. It must not count as energy with no mark.
 
 Promise: energy is exact or marked. With TRIGGER=0 it reads low for 20 minutes.
 """
