@@ -93,7 +93,7 @@ func TestAModestSenderIsNeitherRefusedNorKeptWaitingByGreedyOnes(t *testing.T) {
 			r.Sleep(time.Millisecond)
 			modest := new(Sender)
 			for range 5 {
-				if stored, took := r.sendCostly(modest, costlyWrite{sent: 1000}); !stored || took > 51*time.Millisecond+longStep {
+				if stored, took := r.sendCostly(modest, costlyWrite{sent: 1000}); !stored || took > 51*time.Millisecond {
 					t.Errorf("%s: stored is %t after %v", name, stored, took)
 				}
 				r.Sleep(time.Second)

@@ -240,8 +240,11 @@ func TestTimeThatADutyTakesIsNotUnused(t *testing.T) {
 	for class, want := range map[admit.Class]float64{admit.Upkeep: 0, admit.Scan: 0.5} {
 		onCore(t, 0.4, func(c *core) {
 			c.flood(class, time.Hour)
-			if c.w.Sleep(25 * time.Second); math.Abs(c.Unused()-want) > 0.1 {
-				t.Errorf("beside %v, %.2f is unused", class, c.Unused())
+			// The average begins at 0 and spans 5 s. It must be near soon after that, and stay so.
+			for _, wait := range []time.Duration{7 * time.Second, 18 * time.Second} {
+				if c.w.Sleep(wait); math.Abs(c.Unused()-want) > 0.1 {
+					t.Errorf("beside %v, %.2f is unused after %v", class, c.Unused(), c.w.Elapsed())
+				}
 			}
 		})
 	}

@@ -180,5 +180,10 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 			got = sendOrder(t, c, o.Method, target, body)
 		}
 		o.check(t, got, status)
+		// A backup may need several rounds. Until it is whole, the delete of a later example would be refused.
+		for o.Path == "/v1/backup" && got.status == http.StatusOK && !strings.Contains(got.body, `"whole":true`) {
+			got = send(t, c, o.Method, target, got.body)
+			o.check(t, got, status)
+		}
 	}
 }

@@ -26,8 +26,10 @@ type fedSite struct {
 	settings cluster.Settings
 	meters   []string
 	// sent has every point that was offered. edited has the buckets that an import or a replace was sent into, or a delete has cut.
-	sent    []rowKey
-	edited  map[rowKey]bool
+	sent   []rowKey
+	edited map[rowKey]bool
+	// late has the buckets into which a point was written that was past the late window by the time of its answer.
+	late    map[rowKey]bool
 	deletes []point.Selector
 	edits   int
 }
@@ -35,7 +37,7 @@ type fedSite struct {
 func inFedSite(t *testing.T, seed uint64, change func(*sim.World, *cluster.Settings), script func(*fedSite)) {
 	shut := func() {}
 	err := sim.Run(seed, func(w *sim.World) {
-		s, f := newSite(w, nil), &fedSite{settings: cluster.DefaultSettings(), edited: map[rowKey]bool{}}
+		s, f := newSite(w, nil), &fedSite{settings: cluster.DefaultSettings(), edited: map[rowKey]bool{}, late: map[rowKey]bool{}}
 		f.settings.LateWindow, f.settings.HotRetention, f.settings.MaxAge = 4*time.Second, 30*time.Second, 30*time.Second
 		f.settings.ColdBucket, f.settings.ColdURL, f.settings.Autopilot = time.Duration(fedBucket), posterURL, false
 		change(w, &f.settings)
@@ -72,6 +74,11 @@ func (f *fedSite) write(fields string, points ...rowKey) {
 		h.router.Write(f.lines(fields, points), time.Nanosecond)
 		return nil
 	})
+	for _, p := range points {
+		if p.time < f.ago(f.settings.LateWindow) {
+			f.late[bucketOfRow(p)] = true
+		}
+	}
 }
 
 func (f *fedSite) begin(h *host, request cluster.EditRequest) (uint64, error) {
@@ -133,8 +140,8 @@ func (f *fedSite) sentIn(sel point.Selector) (points []rowKey) {
 
 func (f *fedSite) newConsumer(feed client.Feed, table rowTable) *tableConsumer {
 	mayDrop := func(r client.Range, row rowKey) bool {
-		return !r.Erased && (f.edited[bucketOfRow(row)] || f.isShared(row)) ||
-			slices.ContainsFunc(f.deletes, func(sel point.Selector) bool { return selects(sel, row) })
+		changed := f.edited[bucketOfRow(row)] || f.late[bucketOfRow(row)] && f.isShared(row)
+		return !r.Erased && changed || slices.ContainsFunc(f.deletes, func(sel point.Selector) bool { return selects(sel, row) })
 	}
 	return &tableConsumer{Feed: feed, table: table, at: client.Cursor{From: time.Unix(0, f.final())}, mayDrop: mayDrop}
 }
