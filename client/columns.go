@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -23,13 +24,13 @@ type Run struct {
 	Times []int64
 	// Values has a column for each of the answer's Fields, unless the rows are summaries. A point that lacks a field has NaN.
 	Values [][]float64
-	// Summaries have an end and a count of points each, and the figures of each field.
+	// Summaries have an end and a count of points each, and the figures of each field. Rows of energy have Ends and Values.
 	Ends, Counts []int64
 	Summaries    []Summaries
 }
 
 // IsSummary reports whether the rows are summaries rather than raw points.
-func (r *Run) IsSummary() bool { return len(r.Ends) > 0 }
+func (r *Run) IsSummary() bool { return len(r.Counts) > 0 }
 
 // Summaries are those of one field. Where a count is 0, the other figures are NaN. A sum too large for a float64 is infinite.
 type Summaries struct {
@@ -47,6 +48,7 @@ type Runs struct {
 	part   columnReader
 	run    Run
 	extent Extent
+	loss   *LossError
 	err    error
 }
 
@@ -58,13 +60,20 @@ const (
 
 var errBadRun = errors.New("a run is malformed")
 
-// ReadingRuns is Readings as columns. It also uses the query's Fields, and gives each run the values that the labels in By have at its time.
+// ReadingRuns is Readings as columns.
 func (c *Client) ReadingRuns(ctx context.Context, q Query) (*Runs, error) {
-	values := Query{Meters: q.Meters, Prefix: q.Prefix, Labels: q.Labels, From: q.From, To: q.To, Fields: q.Fields}.Values()
-	if len(q.By) > 0 {
-		values["with_label"] = q.By
-	}
-	return c.AskRuns(ctx, "readings", values)
+	return c.AskRuns(ctx, "readings", q.unreduced())
+}
+
+// LatestRuns is Latest as columns.
+func (c *Client) LatestRuns(ctx context.Context, q Query) (*Runs, error) {
+	return c.AskRuns(ctx, "latest", q.unreduced())
+}
+
+// EnergyRuns is Energy as columns. The answer's Fields are meters, value, import, export and estimated, which is 0 or 1. Those of a
+// total go on with breaks and estimated_part.
+func (c *Client) EnergyRuns(ctx context.Context, q Query) (*Runs, error) {
+	return c.AskRuns(ctx, "energy", q.Values())
 }
 
 // AggregateRuns is Aggregate as columns.
@@ -72,7 +81,7 @@ func (c *Client) AggregateRuns(ctx context.Context, q Query) (*Runs, error) {
 	return c.AskRuns(ctx, "aggregate", q.Values())
 }
 
-// AskRuns is Ask as columns, for the questions whose rows are points or summaries.
+// AskRuns is Ask as columns, for the questions whose rows are points, summaries or energy.
 func (c *Client) AskRuns(ctx context.Context, question string, parameters url.Values) (*Runs, error) {
 	body, err := c.ask(ctx, question, withValue(parameters, "format", "columns"), "precision", string(Nanoseconds))
 	if err != nil {
@@ -90,8 +99,13 @@ func (c *Client) AskRuns(ctx context.Context, question string, parameters url.Va
 		err = json.Unmarshal(line, &struct{ Fields, Labels *[]string }{&r.Fields, &r.Labels})
 	}
 	if err != nil {
+		err = fmt.Errorf("%w: it has no rows: %w", ErrIncomplete, err)
+	} else {
+		err = r.readNews()
+	}
+	if err != nil {
 		_ = body.Close()
-		return nil, fmt.Errorf("%w: it has no rows: %w", ErrIncomplete, err)
+		return nil, err
 	}
 	r.run.Labels = make([]string, len(r.Labels))
 	return r, nil
@@ -102,10 +116,13 @@ func (r *Runs) Next() bool {
 	if r.body == nil {
 		return false
 	}
+	if err := r.readNews(); err != nil {
+		r.finish(err)
+		return false
+	}
 	kind, err := r.in.ReadByte()
 	if err == nil && kind == 'E' {
-		r.extent, err = readEnding(r.in, Nanoseconds)
-		r.finish(err)
+		r.finish(r.learn(readEnding(r.in, Nanoseconds)))
 		return false
 	}
 	if err == nil {
@@ -117,14 +134,48 @@ func (r *Runs) Next() bool {
 	return err == nil
 }
 
+// readNews reads any parts that come next and say what is known of the answer so far.
+func (r *Runs) readNews() error {
+	for {
+		kind, err := r.in.Peek(1)
+		if err == nil && kind[0] != 'W' {
+			return nil
+		}
+		if err == nil {
+			_, _ = r.in.Discard(1) // The byte is in the buffer.
+			err = r.part.fill(r.in)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: it breaks off: %w", ErrIncomplete, err)
+		}
+		if err := r.learn(readState(bytes.NewReader(r.part.all), Nanoseconds, false)); err != nil && !errors.As(err, new(*LossError)) {
+			return err
+		}
+	}
+}
+
+// learn keeps what the answer has said of itself, and passes the error on.
+func (r *Runs) learn(extent Extent, err error) error {
+	if loss, lost := errors.AsType[*LossError](err); lost {
+		r.extent, r.loss = loss.Extent, loss
+	} else if err == nil {
+		r.extent = extent
+	}
+	return err
+}
+
 // Run returns the current run. Next overwrites it and its columns.
 func (r *Runs) Run() *Run { return &r.run }
 
 // Err is nil after the last run only if the answer was complete.
 func (r *Runs) Err() error { return r.err }
 
-// Extent is known once Next has returned false and Err is nil.
+// Extent has the answer's range from the start, and the warnings and doubts of all the runs so far. The rest is known once Next has
+// returned false.
 func (r *Runs) Extent() Extent { return r.extent }
+
+// Loss is not nil if the answer touches a known loss. Err says so too, but only after the last run.
+func (r *Runs) Loss() *LossError { return r.loss }
 
 // Close abandons the answer. It does nothing after the last run.
 func (r *Runs) Close() {
@@ -144,7 +195,7 @@ func (r *Runs) readRun(kind byte) error {
 		return err
 	}
 	head := p.take(4 + 8)
-	if head == nil || kind != 'P' && kind != 'S' {
+	if head == nil || kind != 'P' && kind != 'S' && kind != 'F' {
 		return errBadRun
 	}
 	own := binary.LittleEndian.Uint64(head[4:])
@@ -157,11 +208,13 @@ func (r *Runs) readRun(kind byte) error {
 	}
 	run.Times = p.integers(run.Times, true)
 	run.Values, run.Summaries, run.Ends, run.Counts = run.Values[:0], run.Summaries[:0], run.Ends[:0], run.Counts[:0]
-	if kind == 'P' {
-		run.Values = resized(run.Values, len(r.Fields))
+	if kind != 'P' {
+		run.Ends = p.integers(run.Ends, true)
+	}
+	if kind == 'S' {
+		run.Counts, run.Summaries = p.integers(run.Counts, true), resized(run.Summaries, len(r.Fields))
 	} else {
-		run.Ends, run.Counts = p.integers(run.Ends, true), p.integers(run.Counts, true)
-		run.Summaries = resized(run.Summaries, len(r.Fields))
+		run.Values = resized(run.Values, len(r.Fields))
 	}
 	for f := range run.Values {
 		run.Values[f] = p.floats(run.Values[f], own>>f&1 != 0)

@@ -87,7 +87,10 @@ func (e Extent) Reread() []Range {
 }
 
 // readEnding reads a JSON answer that has no rows. Its times are in the unit, or else in RFC 3339.
-func readEnding(in io.Reader, unit Precision) (Extent, error) {
+func readEnding(in io.Reader, unit Precision) (Extent, error) { return readState(in, unit, true) }
+
+// readState is readEnding, or else reads what an answer says of itself before it has ended.
+func readState(in io.Reader, unit Precision, ended bool) (Extent, error) {
 	var end struct {
 		From, To, Since json.RawMessage
 		RetainedFrom    json.RawMessage `json:"retained_from"`
@@ -118,7 +121,7 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	if err := json.NewDecoder(in).Decode(&end); err != nil {
 		return Extent{}, fmt.Errorf("%w: it breaks off after its rows: %w", ErrIncomplete, err)
 	}
-	if !end.Complete && len(end.Lost) == 0 {
+	if !end.Complete && len(end.Lost) == 0 && (ended || end.Error != "") {
 		return Extent{}, fmt.Errorf("%w: %s", ErrIncomplete, end.Error)
 	}
 	extent := Extent{

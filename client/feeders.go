@@ -120,7 +120,7 @@ func (c *Client) census(ctx context.Context, q Query, since time.Time, values ur
 func (r *Rows) parseReportKey(key []byte) {
 	s := &r.scan
 	switch s.skipSpace(); {
-	case string(key) == "labels" && r.labelled:
+	case string(key) == "labels" && r.labelled && r.row.Labels == nil:
 		r.parseLabels()
 	case string(key) == "estimated" && bytes.HasPrefix(s.rest, []byte("true")):
 		r.estimated = s.number() != nil

@@ -75,7 +75,7 @@ type tablePage[Row any] struct {
 func tablePages[Row any](ctx context.Context, c *Client, table string, q Query) iter.Seq2[tablePage[Row], error] {
 	return func(yield func(tablePage[Row], error) bool) {
 		var version uint64
-		for values := (Query{Meters: q.Meters, Prefix: q.Prefix}).Values(); ; {
+		for values := (Query{Meters: q.Meters, Prefix: q.Prefix, Start: q.Start, End: q.End}).Values(); ; {
 			var page tablePage[Row]
 			err := c.Call(ctx, http.MethodGet, "/v1/"+table+"?"+values.Encode(), nil, &page)
 			if err == nil && values.Has("after") && page.Version != version {

@@ -18,9 +18,11 @@ import (
 // Query chooses meters and the half-open range [From, To).
 type Query struct {
 	// Meters lists ids. If it is empty, Prefix chooses the meters, and an empty Prefix chooses all.
-	Meters   []string
-	Prefix   string
-	From, To time.Time
+	Meters []string
+	Prefix string
+	// Start and End narrow them to the ids in [Start, End). An empty End is no bound.
+	Start, End string
+	From, To   time.Time
 	// Step makes Aggregate return a row for each step instead of one in all. Steps are counted from the Unix epoch,
 	// which was a Thursday.
 	Step time.Duration
@@ -30,9 +32,9 @@ type Query struct {
 	Zone string
 	// ByMeter makes Aggregate keep the meters apart.
 	ByMeter bool
-	// By, in its place, keeps apart each combination of these labels' values.
+	// By keeps apart each combination of these labels' values. With ByMeter, and in Readings and Latest, it adds them to each meter's rows.
 	By []string
-	// Fields makes Aggregate compute only these. Energy, Total and Voltage take one.
+	// Fields makes Readings, Latest and Aggregate give only these. Energy, Total and Voltage take one.
 	Fields []string
 	// Labels narrows the meters to those that have, for each label, one of these values.
 	Labels map[string][]string
@@ -59,6 +61,11 @@ func (q Query) Values() url.Values {
 		values["meter"] = q.Meters
 	} else {
 		values.Set("prefix", q.Prefix)
+	}
+	for name, id := range map[string]string{"start_meter": q.Start, "end_meter": q.End} {
+		if id != "" {
+			values.Set(name, id)
+		}
 	}
 	for name, bound := range map[string]time.Time{"from": q.From, "to": q.To} {
 		if !bound.IsZero() {
@@ -98,6 +105,15 @@ func (q Query) Values() url.Values {
 	return values
 }
 
+// unreduced spells the query for the questions that add nothing up.
+func (q Query) unreduced() url.Values {
+	values := Query{Meters: q.Meters, Prefix: q.Prefix, Start: q.Start, End: q.End, Labels: q.Labels, From: q.From, To: q.To, Fields: q.Fields}.Values()
+	if len(q.By) > 0 {
+		values["with_label"] = q.By
+	}
+	return values
+}
+
 // Row is one raw point or, if End is set, a summary of Count points in [Time, End).
 type Row struct {
 	// Meter is empty in an aggregate over several meters.
@@ -129,9 +145,14 @@ type Field struct {
 func (f Field) Mean() float64 { return f.Sum / float64(f.Count) }
 
 // Readings returns the chosen points, ordered by meter and then by time. Cold
-// data comes as summaries. It uses only the query's meters, labels and range.
+// data comes as summaries. It ignores the query's steps.
 func (c *Client) Readings(ctx context.Context, q Query) (*Rows, error) {
-	return c.Ask(ctx, "readings", Query{Meters: q.Meters, Prefix: q.Prefix, Labels: q.Labels, From: q.From, To: q.To}.Values())
+	return c.Ask(ctx, "readings", q.unreduced())
+}
+
+// Latest returns each chosen meter's last row, with the labels that it has at the end of the range.
+func (c *Client) Latest(ctx context.Context, q Query) (*Rows, error) {
+	return c.Ask(ctx, "latest", q.unreduced())
 }
 
 // Aggregate returns summaries of the chosen points.
@@ -158,7 +179,7 @@ func (c *Client) Ask(ctx context.Context, question string, parameters url.Values
 	}
 	rows := newRows(body)
 	rows.feed, rows.silent = question == "changes", question == "silent"
-	rows.labelled = slices.ContainsFunc(parameters["by"], func(by string) bool { return by != "" && by != "meter" })
+	rows.labelled = parameters.Has("with_label") || slices.ContainsFunc(parameters["by"], func(by string) bool { return by != "" && by != "meter" })
 	return rows, nil
 }
 

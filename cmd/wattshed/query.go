@@ -46,7 +46,7 @@ var parameterHelp = map[string]string{
 	"timeout":  "longest `duration` that the router spends on the answer",
 	"step":     "one row for each `step`: a duration such as 15m, or the local day, week, month or year",
 	"tz":       "time `zone` of dates and local steps, and of the times in a table or workbook, such as Europe/Berlin",
-	"by":       "`name` of a label whose values are kept apart, or meter; may be repeated",
+	"by":       "`name` of a label whose values are kept apart, or meter, or both; may be repeated",
 	"hold":     "longest `duration` for which one reading counts (default 15m, or 1.5 times a meter's _interval)",
 	"overdue":  "with --by, `true` counts a meter that has an _interval only after one and a half of those",
 	"nominal":  "nominal `voltage` (default 230)",

@@ -183,7 +183,7 @@ func (r *queryRequest) report(ctx context.Context, router *client.Client) (expor
 	if r.question == "voltage" || r.question == "breaks" {
 		report.Keys = 1
 	}
-	return report, slices.Contains([]string{"energy", "total", "breaks", "voltage"}, r.question) || len(by) > 0 && by[0] != "meter"
+	return report, slices.Contains([]string{"energy", "total", "breaks", "voltage"}, r.question) || len(by) > 1 || len(by) == 1 && by[0] != "meter"
 }
 
 // columns returns the fields that the answer has, which is none in a listing of ids.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"unsafe"
 
 	loops "github.com/veltra-grid/wattshed/internal/data/bulk"
@@ -9,20 +10,22 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// sumByMeter yields one summary for each meter and step.
+// sumByMeter yields one summary for each meter and step. Where the rows' labels change, a step ends and begins again.
 func sumByMeter(source cursor, s *steps, fields int) cursor {
 	in, sum, out := lookahead{source: source}, newTally(fields), new(Rows)
 	var cuts []int
+	goesOn := func() bool { return in.moreOf(out.Meter) && bytes.Equal(in.rows.Labels, out.Labels) }
 	return func() (*Rows, error) {
 		if !in.more() {
 			return nil, in.err
 		}
-		for out.reset(in.rows.Meter, fields); len(out.Times) < column.MaxRows && in.moreOf(out.Meter); {
+		out.Labels = append(out.Labels[:0], in.rows.Labels...)
+		for out.reset(in.rows.Meter, fields); len(out.Times) < column.MaxRows && goesOn(); {
 			// The steps that end within the run need no tally, and are added up a field at a time.
 			cuts, out.Times = in.passSteps(s, cuts[:0], out.Times)
 			out.appendSums(in.rows, cuts)
 			start, end := s.span(in.time() + s.lagOf(in.rows))
-			for in.moreOf(out.Meter) && in.time() < end-s.lagOf(in.rows) {
+			for goesOn() && in.time() < end-s.lagOf(in.rows) {
 				in.addBefore(end-s.lagOf(in.rows), sum)
 			}
 			sum.moveTo(out, start)

@@ -14,7 +14,7 @@ import (
 // TakeCoded moves the answer's next runs into the Batch without decoding them, while they need no merging and Cells is
 // below cells. It may move none. Next continues after them, and reports any failure.
 func (b *Batch) TakeCoded(a *Answer, cells int) {
-	if a.plain == nil {
+	if a.plain == nil || len(a.plain.folded) > 0 {
 		return
 	}
 	top, err := a.plain.least()

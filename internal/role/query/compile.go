@@ -60,7 +60,8 @@ func checkShape(p *plan.Plan, fields int) error {
 	_, thinned := p.Reduce.(plan.LastOfSteps)
 	band, outside := p.Keep.(plan.Outside)
 	_, before := p.Keep.(plan.Before)
-	carriesLabels := p.Reduce == nil || last || windows
+	_, energy := p.Reduce.(plan.Energy)
+	carriesLabels := p.Reduce == nil || last || windows || energy || summary && p.Keep == nil && p.Order == nil
 	columns := (point.FirstFields(fields) &^ p.Skip).Len()
 	fault := ""
 	switch {
@@ -73,7 +74,7 @@ func checkShape(p *plan.Plan, fields int) error {
 	case p.Limit > 0 && p.Order == nil && !last && !ids:
 		fault = "a limit needs an order, or one row for each meter"
 	case p.ByMeter && len(p.By) > 0 && !carriesLabels:
-		fault = "only points, last rows and windows have both a meter and labels"
+		fault = "its rows cannot have both a meter and labels"
 	case thinned && len(p.By) > 0:
 		fault = "the last points of steps have no labels"
 	case changes && len(p.Tests)+len(p.By) > 0:

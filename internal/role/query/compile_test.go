@@ -23,20 +23,20 @@ func TestAPlanWhosePartsDoNotGoTogetherIsRefused(t *testing.T) {
 		return all.Reduced(w)
 	}
 	for name, p := range map[string]plan.Plan{
-		"a band of points":           outsideOf(all, 0, 1, 2),
-		"a band of no field":         outsideOf(sums, 3, 1, 2),
-		"a ranking of points":        topOf(all, 1, plan.Ranking{}),
-		"a ranking with no limit":    topOf(sums, 0, plan.Ranking{}),
-		"a ranking by no field":      topOf(sums, 1, plan.Ranking{Field: 3}),
-		"a limit on points":          {Scan: all.Scan, Limit: 1},
-		"sums by meter and by label": all.Grouped(plan.Group{ByMeter: true, By: feeder}, plan.Summary{}),
-		"thinned points by label":    all.Grouped(plan.Group{By: feeder}, plan.LastOfSteps{}),
-		"a filtered feed":            all.Where(plan.Contains("a")).Reduced(plan.Changes{}),
-		"a test of no label":         all.Where(plan.Is("job", "x")),
-		"a bad pattern":              all.Where(plan.Matches(plan.ID, "(")),
-		"no windows":                 windows(func(w *plan.Windows) { w.Count = 0 }),
-		"windows of no field":        windows(func(w *plan.Windows) { w.Field = 3 }),
-		"a rank above 1":             windows(func(w *plan.Windows) { w.Across.Rank = 2 }),
+		"a band of points":        outsideOf(all, 0, 1, 2),
+		"a band of no field":      outsideOf(sums, 3, 1, 2),
+		"a ranking of points":     topOf(all, 1, plan.Ranking{}),
+		"a ranking with no limit": topOf(sums, 0, plan.Ranking{}),
+		"a ranking by no field":   topOf(sums, 1, plan.Ranking{Field: 3}),
+		"a limit on points":       {Scan: all.Scan, Limit: 1},
+		"a ranking with labels":   topOf(all.Grouped(plan.Group{ByMeter: true, By: feeder}, plan.Summary{}), 1, plan.Ranking{}),
+		"thinned points by label": all.Grouped(plan.Group{By: feeder}, plan.LastOfSteps{}),
+		"a filtered feed":         all.Where(plan.Contains("a")).Reduced(plan.Changes{}),
+		"a test of no label":      all.Where(plan.Is("job", "x")),
+		"a bad pattern":           all.Where(plan.Matches(plan.ID, "(")),
+		"no windows":              windows(func(w *plan.Windows) { w.Count = 0 }),
+		"windows of no field":     windows(func(w *plan.Windows) { w.Field = 3 }),
+		"a rank above 1":          windows(func(w *plan.Windows) { w.Across.Rank = 2 }),
 	} {
 		if _, err := n.reader.Run(t.Context(), p); rpc.CodeOf(err) != rpc.Invalid {
 			t.Errorf("%s gave %v", name, err)

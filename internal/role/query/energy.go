@@ -209,7 +209,7 @@ func (b *energyBooks) warn() {
 	}
 }
 
-// rows takes the cells out of the grid. Their key is the meter, unless that is nil.
+// rows takes the cells out of the grid. They are the meter's, unless that is nil.
 func (b *energyBooks) rows(meter []byte) cursor {
 	for _, tile := range b.cells.tiles {
 		for i := range tile.cells {
@@ -219,6 +219,7 @@ func (b *energyBooks) rows(meter []byte) cursor {
 	return b.cells.rows(func(r *Rows, key []byte) {
 		if r.beginFigures(key); meter != nil {
 			r.beginFigures(meter)
+			r.Labels = key
 		}
 	}, b.appendRow)
 }

@@ -4,17 +4,27 @@ import (
 	"bytes"
 	"container/heap"
 	"math"
+	"slices"
 )
 
 // merger puts the groups' rows in order of meter, then time. No point is in two groups, but one step can be:
 // a threshold may cut it, and its two sides may be in different tiers. The merger folds a summary and
-// everything that overlaps it into one row.
+// everything that overlaps it into one row, or into one for each combination of labels that they carry.
 type merger struct {
-	streams         streamHeap
-	steps           *steps
-	sum             *tally
+	streams streamHeap
+	steps   *steps
+	fields  int
+	// folded has the sums of the last fold that have yet to be yielded, in order. Their step begins at foldedAt.
+	folded, room    []labelledSum
+	foldedAt        int64
 	zeros           *firstZeros // nil unless the query is for Parts
 	part, out, last Rows
+}
+
+// labelledSum adds up those rows of a fold that carry the same labels.
+type labelledSum struct {
+	labels []byte
+	sum    *tally
 }
 
 // streamHeap orders streams by their first unused row. A summary comes before a point at its start.
@@ -39,7 +49,7 @@ func (h streamHeap) Less(i, j int) bool {
 }
 
 func newMerger(streams []*stream, s *steps, fields int, zeros *firstZeros) *merger {
-	m := &merger{streams: streams, steps: s, sum: newTally(fields), zeros: zeros}
+	m := &merger{streams: streams, steps: s, fields: fields, zeros: zeros}
 	heap.Init(&m.streams)
 	return m
 }
@@ -83,6 +93,9 @@ func (m *merger) least() (*stream, error) {
 }
 
 func (m *merger) next() (*Rows, error) {
+	if len(m.folded) > 0 {
+		return m.nextFolded(), nil
+	}
 	top, err := m.first()
 	if top == nil {
 		return nil, err
@@ -149,17 +162,41 @@ func (m *merger) fold(top *stream) (_ *Rows, err error) {
 	if !overlaps() {
 		return &m.out, err
 	}
-	m.sum.add(&m.out, 0, 1)
+	m.folded, m.foldedAt = m.room[:0], start
+	m.sumOf(m.out.Labels).add(&m.out, 0, 1)
 	m.zeros.begin(start)
 	m.zeros.add(firstGroup, &m.out, 0, 1)
-	m.out.reset(m.out.Meter, len(m.sum.Fields))
+	mixed := false
 	for overlaps() {
-		m.out.mixed = m.out.mixed || top.in.rows.Raw()
+		mixed = mixed || top.in.rows.Raw()
 		m.zeros.add(top.group, top.in.rows, top.in.at, top.in.rows.reach(top.in.at, end))
-		top.in.addBefore(end, m.sum)
+		top.in.addBefore(end, m.sumOf(top.in.rows.Labels))
 		top, err = m.first()
 	}
-	m.sum.moveTo(&m.out, start)
+	slices.SortFunc(m.folded, func(a, b labelledSum) int { return bytes.Compare(a.labels, b.labels) })
+	m.nextFolded().mixed = mixed
 	m.zeros.setExtremes(&m.out)
 	return &m.out, err
+}
+
+// sumOf returns the tally of the present fold's rows that carry some labels.
+func (m *merger) sumOf(labels []byte) *tally {
+	i := slices.IndexFunc(m.folded, func(s labelledSum) bool { return bytes.Equal(s.labels, labels) })
+	if i >= 0 {
+		return m.folded[i].sum
+	}
+	if i = len(m.folded); i == len(m.room) {
+		m.room = append(m.room, labelledSum{sum: newTally(m.fields)})
+	}
+	m.folded = m.room[:i+1]
+	m.folded[i].labels = append(m.folded[i].labels[:0], labels...)
+	return m.folded[i].sum
+}
+
+func (m *merger) nextFolded() *Rows {
+	first := &m.folded[0]
+	m.out.reset(m.out.Meter, m.fields)
+	m.out.Labels, m.folded = append(m.out.Labels[:0], first.labels...), m.folded[1:]
+	first.sum.moveTo(&m.out, m.foldedAt)
+	return &m.out
 }

@@ -73,7 +73,7 @@ func appendRun(rows []row, a *query.Answer, r *query.Rows) []row {
 			rows = append(rows, rawRow(string(r.Meter), time, func(f int) point.Value { return r.Values[f][i] }))
 			continue
 		}
-		summary := row{meter: string(r.Meter), time: time, end: a.End(time), count: r.Counts[i]}
+		summary := row{meter: string(r.Meter) + string(r.Labels), time: time, end: a.End(time), count: r.Counts[i]}
 		for f, field := range r.Fields {
 			if field.Counts[i] > 0 {
 				summary.fields[f] = figures{field.Counts[i], field.Min[i].Float(), field.Max[i].Float(), field.Sum[i].Float()}

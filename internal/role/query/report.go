@@ -210,13 +210,26 @@ func (g *gatherer) nextMeter(streams *streamHeap) (rows cursor, err error) {
 }
 
 // HasMeters reports whether a table of the answer has a column of meters.
-func (a *Answer) HasMeters() bool { return len(a.By) == 0 && (a.Figures == nil || a.Figures.ByMeter) }
+func (a *Answer) HasMeters() bool {
+	if len(a.By) > 0 {
+		return a.plan.ByMeter
+	}
+	return a.Figures == nil || a.Figures.ByMeter
+}
 
-// KeyNames returns the names of a table's columns for a row's meter or labels. A label that would have the name of another column
+// Key returns the meter of some rows of an answer that HasMeters or not, and the values of their labels. Either may be empty.
+func (r *Rows) Key(hasMeters bool) (meter, labels []byte) {
+	if hasMeters {
+		return r.Meter, r.Labels
+	}
+	return nil, r.Meter
+}
+
+// KeyNames returns the names of a table's columns for a row's meter and labels. A label that would have the name of another column
 // follows "labels.".
 func (a *Answer) KeyNames() (names []string) {
 	if a.HasMeters() {
-		return []string{"meter"}
+		names = []string{"meter"}
 	}
 	others := append([]string{"time", "end", "count"}, a.Fields...)
 	if a.Figures != nil {

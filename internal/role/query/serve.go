@@ -8,7 +8,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
-	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 // Bounds on one page. It ends at the first clean break after reaching any of them.
@@ -220,15 +219,4 @@ func StartingAt(sel point.Selector, first string) (point.Selector, bool) {
 	}
 	sel.Keys.Start = max(sel.Keys.Start, first)
 	return sel, sel.Keys.End == "" || sel.Keys.Start < sel.Keys.End
-}
-
-// EndingAt is StartingAt for the meters before end.
-func EndingAt(sel point.Selector, end string) (point.Selector, bool) {
-	if len(sel.Meters) > 0 {
-		kept, _ := slices.BinarySearch(sel.Meters, end)
-		sel.Meters = sel.Meters[:kept]
-		return sel, kept > 0
-	}
-	sel.Keys.End = block.LowerEnd(sel.Keys.End, end)
-	return sel, sel.Keys.Start < sel.Keys.End
 }

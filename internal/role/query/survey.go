@@ -285,7 +285,7 @@ func (r *request) stepsAndSurveyFit() bool {
 		return false
 	case s.hourly && s.report != reportOfEnergy:
 		return false
-	case s.labelsRows() && r.op.stepped():
+	case s.labelsRows() && r.op.stepped() && (r.op != opSumByMeter || r.sieve.test != keepAll):
 		return false
 	case s.report == noReport:
 		return covered

@@ -240,7 +240,7 @@ func (n *network) checkEnergy(t *testing.T, q plan.Plan, by []string) {
 		step = 3 * second
 	}
 	asked := querytest.EnergyQuery{Plan: q, Field: n.rng.IntN(3), Hold: time.Duration(holds*bucket + n.rng.Int64N(2)*n.rng.Int64N(bucket))}
-	asked.Group = plan.Group{Step: time.Duration(step), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
+	asked.Group = plan.Group{Step: time.Duration(step), By: by, ByMeter: n.rng.IntN(2) == 0}
 	a, err := n.reader.Run(t.Context(), asked.Planned())
 	if err != nil {
 		t.Fatal(err)
@@ -251,7 +251,7 @@ func (n *network) checkEnergy(t *testing.T, q plan.Plan, by []string) {
 		key, chosen := n.keyOf(q, by, meter, at)
 		row := querytest.EnergyRow{Key: key, Time: a.From}
 		if asked.ByMeter {
-			row.Key = meter
+			row.Key = querytest.MeterKey(meter, key)
 		}
 		if step > 0 {
 			row.Time = at - at%step
@@ -265,11 +265,11 @@ func (n *network) checkEnergy(t *testing.T, q plan.Plan, by []string) {
 }
 
 func (n *network) checkSums(t *testing.T, q plan.Plan, by []string) {
-	g := plan.Group{Step: time.Duration((1 + n.rng.Int64N(9)) * bucket), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
-	labelled := func(x query.Extent, byMeter bool) (points []querytest.Point) {
+	g := plan.Group{Step: time.Duration((1 + n.rng.Int64N(9)) * bucket), By: by, ByMeter: n.rng.IntN(2) == 0}
+	labelled := func(x query.Extent, byMeter bool, by []string) (points []querytest.Point) {
 		for _, p := range chosen(n.points, q.Scan, x) {
 			if key, ok := n.keyOf(q, by, p.Meter, p.Time); ok && byMeter {
-				points = append(points, p)
+				points = append(points, querytest.Point{Meter: p.Meter + key, Time: p.Time, Values: p.Values})
 			} else if ok {
 				points = append(points, querytest.Point{Meter: key, Time: p.Time, Values: p.Values})
 			}
@@ -281,9 +281,12 @@ func (n *network) checkSums(t *testing.T, q plan.Plan, by []string) {
 	if n.longValues {
 		return
 	}
-	sameRows(t, fmt.Sprint(q, g), rows, aggregateOf(labelled(x, g.ByMeter), true, func(t int64) (int64, int64) { return query.StepAt(g, t) }))
+	if g.ByMeter && by != nil { // The oracle has a meter's rows by labels first, and the answer by time.
+		slices.SortStableFunc(rows, func(a, b row) int { return strings.Compare(a.meter, b.meter) })
+	}
+	sameRows(t, fmt.Sprint(q, g), rows, aggregateOf(labelled(x, g.ByMeter, by), true, func(t int64) (int64, int64) { return query.StepAt(g, t) }))
 	rows, x = whole(t)(n.reader.Run(t.Context(), q))
-	if err := accountFor(rows, labelled(x, true)); err != nil {
+	if err := accountFor(rows, labelled(x, true, nil)); err != nil {
 		t.Fatalf("%+v: %v", q, err)
 	}
 }

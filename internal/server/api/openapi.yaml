@@ -91,10 +91,10 @@ paths:
       - &end_mark {$ref: "#/components/parameters/end_mark"}
       - &timeout {$ref: "#/components/parameters/timeout"}
       - &explain {$ref: "#/components/parameters/explain"}
-      - {name: start_meter, in: query, description: Leaves out the meters before this id, schema: {type: string}}
-      - {name: end_meter, in: query, description: Leaves out the meters from this id on, schema: {type: string}}
-      - {name: field, in: query, description: Gives only these fields, explode: true, schema: {type: array, items: {type: string}}}
-      - {name: with_label, in: query, description: "With format=columns, gives each run the values of these labels", explode: true, schema: {type: array, items: {type: string}}}
+      - &start {name: start_meter, in: query, description: Leaves out the meters before this id, schema: {type: string}}
+      - &end {name: end_meter, in: query, description: Leaves out the meters from this id on, schema: {type: string}}
+      - &fields {name: field, in: query, description: Gives only these fields, explode: true, schema: {type: array, items: {type: string}}}
+      - &with_label {name: with_label, in: query, description: Gives each row the values of these labels, explode: true, schema: {type: array, items: {type: string}}}
     get: &readings
       tags: [router]
       summary: Every point of the chosen meters, raw where it is hot and summarised where it is cold
@@ -102,15 +102,15 @@ paths:
       responses: &rows {"200": {$ref: "#/components/responses/Rows"}, default: *error}
     post: *readings
   /v1/aggregate:
-    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+    parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
       &step {name: step, in: query, description: "A duration, counted from the Unix epoch, or the local day, week (from Monday), month or year", schema: {type: string}, example: 5m},
       &tz {name: tz, in: query, description: "IANA zone of days, weeks, months and years", schema: {type: string, default: UTC}},
       {name: field, in: query, description: Compute only these fields, explode: true, schema: {type: array, items: {type: string}}},
-      &by {name: by, in: query, description: "`meter`, or the labels whose values are kept apart", explode: true, schema: {type: array, items: {type: string}}, example: meter}]
+      &by {name: by, in: query, description: "What is kept apart: `meter`, the values of labels, or both", explode: true, schema: {type: array, items: {type: string}}, example: meter}]
     get: &aggregate {tags: [router], summary: "Count, minimum, maximum and sum for each step", x-scope: read, responses: *rows}
     post: *aggregate
   /v1/energy:
-    parameters: &energy [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *by,
+    parameters: &energy [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *by,
       {name: field, in: query, required: true, description: A field that has a kind, schema: {type: string}, example: load},
       {name: hold, in: query, description: "The longest time for which one reading counts. By default 15m, or one and a half times a meter's `_interval` if that is longer", schema: {type: string}}]
     get: &getEnergy
@@ -125,7 +125,7 @@ paths:
     get: &total {tags: [router], summary: "The energy of each step divided by its hours, which is the mean load", x-scope: read, responses: *rows}
     post: *total
   /v1/breaks:
-    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+    parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
       {name: field, in: query, required: true, description: "A field of the kind register, net or counter", schema: {type: string}, example: temperature}]
     get: &breaks
       tags: [router]
@@ -135,7 +135,7 @@ paths:
       responses: *rows
     post: *breaks
   /v1/voltage:
-    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+    parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
       {name: field, in: query, schema: {type: string, default: voltage}},
       {name: nominal, in: query, schema: {type: number, default: 230}}]
     get: &voltage
@@ -146,42 +146,63 @@ paths:
       responses: *rows
     post: *voltage
   /v1/band:
-    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz,
+    parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz,
       &field {name: field, in: query, required: true, schema: {type: string}, example: voltage},
       {name: min, in: query, schema: {type: number}, example: 207},
       {name: max, in: query, schema: {type: number}, example: 253}]
     get: &band {tags: [router], summary: The meters whose field left a band, x-scope: read, responses: *rows}
     post: *band
   /v1/top:
-    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *field,
+    parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *field,
       {name: "n", in: query, schema: {type: integer, default: 10}},
       {name: rank, in: query, schema: {type: string, default: mean, enum: [mean, min, max, sum, count]}},
       {name: order, in: query, schema: {type: string, default: desc, enum: [desc, asc]}}]
     get: &top {tags: [router], summary: The meters that rank highest or lowest by a field, x-scope: read, responses: *rows}
     post: *top
   /v1/latest:
-    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+    parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *fields, *with_label,
       &limit {name: limit, in: query, description: "Most meters in the answer, or all", schema: {type: string, pattern: "^([0-9]+|all)$"}, example: "1"},
       &after {name: after, in: query, description: The `next` of the page before, schema: {type: string}}]
     get: &latest {tags: [router], summary: Each meter's last row, x-scope: read, responses: *rows}
     post: *latest
   /v1/silent:
-    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
+    parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
       {name: since, in: query, required: true, schema: {type: string}, example: "2100-01-01T00:00:00Z"},
       {name: overdue, in: query, description: "With `by`, a meter that has an `_interval` must also have been silent for one and a half of those", schema: {type: boolean, default: false}},
       {name: by, in: query, description: "Labels. Each row then has `meters`, `silent` and `share`", explode: true, schema: {type: array, items: {type: string}}}]
     get: &silent {tags: [router], summary: The last row of each meter that has none since a time, x-scope: read, responses: *rows}
     post: *silent
   /v1/meters:
-    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
+    parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
       {name: contains, in: query, description: A text that the ids must have, schema: {type: string}}]
     get: &meters {tags: [router], summary: The ids of the meters that have data, x-scope: read, responses: *rows}
     post: *meters
+  /v1/schema:
+    get:
+      tags: [router]
+      summary: What a reader must know to put its questions
+      x-scope: read
+      responses:
+        "200":
+          description: The schema
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [fields, kinds, labels, cold_bucket, keep_raw]
+                properties:
+                  fields: {type: array, items: {type: string}}
+                  kinds: {type: object, description: The kind of each field that has one, additionalProperties: {type: string}}
+                  labels: {type: array, items: {type: string}}
+                  cold_bucket: {type: integer, description: In nanoseconds}
+                  hot_from: {type: string, format: date-time, description: Where the hot retention begins. It is left out if there is no cold tier}
+                  keep_raw: {type: boolean}
+        default: *error
   /v1/labels:
     get:
       summary: The labels of meters, with the times from which they hold
       x-scope: read
-      parameters: [*meter, *prefix, *limit, *after, *precision]
+      parameters: [*meter, *prefix, *start, *end, *limit, *after, *precision]
       responses:
         "200":
           description: Rows in order of meter and time. If there is `next`, pass it as `after`
@@ -211,7 +232,7 @@ paths:
     get:
       summary: The declared exchanges of meters
       x-scope: read
-      parameters: [*meter, *prefix, *limit, *after, *precision]
+      parameters: [*meter, *prefix, *start, *end, *limit, *after, *precision]
       responses:
         "200":
           description: Rows in order of meter and time. If there is `next`, pass it as `after`

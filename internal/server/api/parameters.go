@@ -29,14 +29,15 @@ func takes(lists ...string) parameters { return strings.Fields(strings.Join(list
 
 const (
 	ofTheFeed   = "meter... prefix from to precision format ids end_mark timeout explain"
-	ofEveryRead = ofTheFeed + " label..."
+	ofEveryRead = ofTheFeed + " label... " + ofIDs
+	ofIDs       = "start_meter end_meter"
 	ofSteps     = "step tz"
 	ofPages     = "limit after"
 )
 
 // formParameters has, by path, the parameters of the reads. Each takes them in the URL or in a POST form.
 var formParameters = map[string]parameters{
-	"/v1/readings":  takes(ofEveryRead, "start_meter end_meter field... with_label..."),
+	"/v1/readings":  takes(ofEveryRead, "field... with_label..."),
 	"/v1/aggregate": takes(ofEveryRead, ofSteps, "field... by..."),
 	"/v1/energy":    takes(ofEveryRead, ofSteps, "field by... hold"),
 	"/v1/total":     takes(ofEveryRead, ofSteps, "field by... hold"),
@@ -44,7 +45,7 @@ var formParameters = map[string]parameters{
 	"/v1/voltage":   takes(ofEveryRead, "field nominal"),
 	"/v1/band":      takes(ofEveryRead, ofSteps, "field min max"),
 	"/v1/top":       takes(ofEveryRead, ofSteps, "field n rank order"),
-	"/v1/latest":    takes(ofEveryRead, ofPages),
+	"/v1/latest":    takes(ofEveryRead, ofPages, "field... with_label..."),
 	"/v1/silent":    takes(ofEveryRead, ofPages, "since by... overdue"),
 	"/v1/meters":    takes(ofEveryRead, ofPages, "contains"),
 	"/v1/changes":   takes(ofTheFeed, "cluster late span"),
@@ -56,9 +57,9 @@ var formParameters = map[string]parameters{
 var urlParameters = map[string]parameters{
 	"GET /v1/schemes":    takes("from to last"),
 	"GET /v1/partitions": takes("from to meter"),
-	"GET /v1/labels":     takes("meter... prefix", ofPages),
+	"GET /v1/labels":     takes("meter... prefix", ofIDs, ofPages),
 	"POST /v1/labels":    takes("replace"),
-	"GET /v1/exchanges":  takes("meter... prefix", ofPages),
+	"GET /v1/exchanges":  takes("meter... prefix", ofIDs, ofPages),
 	"POST /v1/exchanges": takes("replace"),
 	"GET /v1/disputes":   takes("meter..."),
 	"GET /v1/ticket":     takes("for renew"),

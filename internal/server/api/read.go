@@ -34,7 +34,7 @@ type question func(*readForm) plan.Plan
 // ReadRoutes returns a router's endpoints for reading.
 func ReadRoutes(reader *query.Reader) []Route {
 	forms, printers := newFormGate(reader.Memory, reader.View), newPrintJobs(reader.Cores())
-	routes := prometheusRoutes(reader, forms)
+	routes := append(prometheusRoutes(reader, forms), schemaRoute(reader))
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
 		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop, "/v1/changes": askChanges,
@@ -86,11 +86,6 @@ func writeReadError(w http.ResponseWriter, err error) { writeError(w, readStatus
 func askReadings(f *readForm) plan.Plan {
 	p := f.chosen(f.time("from"), f.time("to"))
 	p.Skip, p.ByMeter, p.By = f.skippedFields(), true, f.values["with_label"]
-	rest, some := query.StartingAt(p.Scan, f.text("start_meter"))
-	if end := f.text("end_meter"); end != "" && some {
-		rest, some = query.EndingAt(rest, end)
-	}
-	p.Scan, p.NoMeters = rest, !some
 	return p
 }
 
@@ -127,7 +122,11 @@ func askTop(f *readForm) plan.Plan {
 	return p
 }
 
-func askLatest(f *readForm) plan.Plan { return lastRows(f, 0).Reduced(plan.Last{}) }
+func askLatest(f *readForm) plan.Plan {
+	p := lastRows(f, 0).Grouped(plan.Group{ByMeter: true, By: f.values["with_label"]}, plan.Last{})
+	p.Skip = f.skippedFields()
+	return p
+}
 
 func askMeters(f *readForm) plan.Plan {
 	f.idsOnly = true
@@ -144,7 +143,11 @@ func askSilent(f *readForm) plan.Plan {
 	if f.text("from") == "" && since <= f.hotFrom {
 		f.fail("since is older than the hot retention, so give from too: how far back to look for meters")
 	}
-	by := f.groupedBy().By
+	group := f.groupedBy()
+	by := group.By
+	if group.ByMeter && len(by) > 0 {
+		f.fail("by is either meter, or labels")
+	}
 	if len(by) > 0 && f.text("limit")+f.text("after") != "" {
 		f.fail("limit and after apply to meters, so they cannot go with by")
 	}
@@ -171,8 +174,7 @@ func lastRows(f *readForm, limit int) plan.Plan {
 		p.Limit = f.count("limit", limit, maxMeterPage)
 	}
 	if after := f.text("after"); after != "" {
-		rest, some := query.StartingAt(p.Scan, after+"\x00")
-		p.Scan, p.NoMeters = rest, !some
+		p = p.Within(point.KeyRange{Start: after + "\x00"})
 	}
 	return p
 }

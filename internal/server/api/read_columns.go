@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"net/http"
@@ -21,64 +22,89 @@ const columnsMagic = "WSCOLS1\n"
 const (
 	partOfPoints    = 'P'
 	partOfSummaries = 'S'
+	partOfFigures   = 'F'
+	partOfNews      = 'W'
 	partOfEnding    = 'E'
 )
 
-type columnsFormat struct{ ending jsonFormat }
+type columnsFormat struct {
+	ending jsonFormat
+	// news is the last such part. The answer then had so many pages and remarks.
+	news    []byte
+	pages   int64
+	remarks int
+}
 
-// checkColumns refuses the parameters that only go with format=columns, and the plans whose rows that cannot hold.
+// checkColumns refuses the plans whose rows format=columns cannot hold.
 func (f *readForm) checkColumns(p *plan.Plan) {
 	if f.format != "columns" {
-		if f.values.Has("with_label") {
-			f.fail("with_label needs format=columns")
-		}
 		return
 	}
 	switch p.Reduce.(type) {
-	case nil, plan.Summary, plan.Last:
+	case nil, plan.Summary, plan.Last, plan.Energy:
 		if f.endMark != "" {
 			f.fail("format=columns marks its own end, so leave out end_mark")
 		}
 	default:
-		f.fail("format=columns is only for readings, aggregate, band, top, latest, and silent without by")
+		f.fail("format=columns is only for readings, aggregate, energy, total, band, top, latest, and silent without by")
 	}
 }
 
-func (c columnsFormat) begin(dst []byte, header http.Header) []byte {
+func (c *columnsFormat) begin(dst []byte, header http.Header) []byte {
 	header.Set("Content-Type", "application/vnd.wattshed.columns")
 	answer := c.ending.answer
 	names := map[string][]string{"fields": answer.Fields, "labels": append([]string{}, answer.By...)}
-	return append(appendJSON(append(dst, columnsMagic...), names), '\n')
+	if answer.Figures != nil {
+		names["fields"] = (&plan.Table{Columns: answer.Figures.Columns}).Names()
+	}
+	return c.appendNews(append(appendJSON(append(dst, columnsMagic...), names), '\n'))
 }
 
-func (c columnsFormat) fork() rowFormat { return c }
+// appendNews appends the answer's range, warnings, doubts and losses, unless it has said just that before. A reader that needs only
+// some of the rows never sees the end, so it must learn of these before the rows that they concern.
+func (c *columnsFormat) appendNews(dst []byte) []byte {
+	answer := c.ending.answer
+	if c.news != nil && c.pages == answer.Pages() && c.remarks == len(answer.Remarks()) {
+		return dst
+	}
+	c.pages, c.remarks = answer.Pages(), len(answer.Remarks())
+	news := c.ending.appendState([]byte(`{"rows":[]`), answer.Losses(), false)
+	if bytes.Equal(news, c.news) {
+		return dst
+	}
+	c.news = news
+	return append(binary.LittleEndian.AppendUint32(append(dst, partOfNews), uint32(len(news))), news...)
+}
+
+func (c *columnsFormat) fork() rowFormat { return c }
 
 func appendShortText(dst, text []byte) []byte { return append(append(dst, byte(len(text))), text...) }
 
-func (c columnsFormat) appendRows(dst []byte, r *query.Rows) []byte {
+func (c *columnsFormat) appendRows(dst []byte, r *query.Rows) []byte {
 	answer, kind, own := c.ending.answer, byte(partOfSummaries), r.OwnFields()
-	if r.Raw() {
+	if answer.Figures != nil {
+		kind = partOfFigures
+	} else if r.Raw() {
 		kind = partOfPoints
 	}
 	start := len(dst)
 	dst = append(dst, kind, 0, 0, 0, 0)
 	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(dst, uint32(len(r.Times))), uint64(own))
-	meter, key := r.Meter, r.Labels
-	if len(answer.By) > 0 && len(key) == 0 {
-		meter, key = nil, r.Meter
-	}
+	meter, key := r.Key(answer.HasMeters())
 	dst = appendShortText(dst, meter)
 	for _, value := range query.LabelValues(key) {
 		dst = appendShortText(dst, value)
 	}
-	if dst = appendIntegers(dst, r.Times); r.Raw() {
+	if dst = appendIntegers(dst, r.Times); kind != partOfPoints {
+		for _, t := range r.Times {
+			dst = binary.LittleEndian.AppendUint64(dst, uint64(answer.End(t)))
+		}
+	}
+	if r.Raw() {
 		for f := range own.All() {
 			dst = appendFloats(dst, r.Values[f])
 		}
 	} else {
-		for _, t := range r.Times {
-			dst = binary.LittleEndian.AppendUint64(dst, uint64(answer.End(t)))
-		}
 		dst = appendIntegers(dst, r.Counts)
 		for f := range own.All() {
 			dst = appendSummaries(dst, &r.Fields[f])
@@ -125,6 +151,6 @@ func appendSummaries(dst []byte, f *point.FieldSummaries) []byte {
 	return dst
 }
 
-func (c columnsFormat) end(dst []byte, err error) []byte {
+func (c *columnsFormat) end(dst []byte, err error) []byte {
 	return c.ending.end(append(append(dst, partOfEnding), `{"rows":[`...), err)
 }

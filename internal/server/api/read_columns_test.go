@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 )
@@ -69,6 +71,7 @@ func TestColumnsHaveWhatJSONHas(t *testing.T) {
 	router := clientOf(t, labelledRig(t).url)
 	for _, target := range []string{
 		"readings?", "readings?field=load&label=feeder:F1", "aggregate?step=2m", "aggregate?by=meter&field=temperature", "aggregate?by=feeder&step=5m",
+		"readings?with_label=feeder", "aggregate?by=meter&by=feeder&step=10m", "latest?with_label=feeder&field=load&start_meter=a&end_meter=c",
 		"latest?limit=2", "top?field=load&n=2", "band?field=load&max=1&step=1m",
 	} {
 		question, form, _ := strings.Cut(target, "?")
@@ -104,7 +107,7 @@ func TestEachRunHasTheLabelsOfItsTime(t *testing.T) {
 	if text := strings.Join(slices.Compact(got), " "); runs.Err() != nil || !strings.Contains(text, "007@3: a@0:F1 a@1:F2 a@2:F2 a@3: b@0:F1 ") {
 		t.Errorf("the rows are %s: %v", text, runs.Err())
 	}
-	for _, target := range []string{"readings?with_label=feeder", "readings?format=columns&with_label=job", "meters?format=columns", "latest?format=columns&end_mark=x"} {
+	for _, target := range []string{"readings?format=columns&with_label=job", "meters?format=columns", "latest?format=columns&end_mark=x"} {
 		if status, body, _ := rig.ask("/v1/" + target + "&prefix=&from=0&to=1"); status != http.StatusBadRequest {
 			t.Errorf("%s gave %d %s", target, status, body)
 		}
@@ -130,5 +133,49 @@ func TestColumnsAreIncompleteWhereverTheyAreCut(t *testing.T) {
 		if lacksOnlyTheNewline := n == len(whole)-1; errors.Is(err, client.ErrIncomplete) == lacksOnlyTheNewline {
 			t.Fatalf("%d of %d bytes gave %v", n, len(whole), err)
 		}
+	}
+}
+
+func TestAStepWithinWhichLabelsChangeHasARowForEach(t *testing.T) {
+	for seed := range uint64(6) {
+		r := newFeederRig(t, seed, "power", series("a", monday.Add(12*time.Hour), 15*time.Minute, 1, 2, 3, 4))
+		const by = "meter=a&field=load&by=feeder&by=meter&step=1h"
+		r.expect(t, "aggregate?"+by, `{"meter":"a","labels":{"feeder":"F1"},"time":"2027-01-04T12:00:00Z"`, `"sum":3}`,
+			`{"meter":"a","labels":{"feeder":"F2"},"time":"2027-01-04T12:00:00Z"`, `"sum":7}}`+"\n]")
+		r.expect(t, "energy?format=csv&"+by, "meter,feeder,time,end,meters,value,", "\na,F1,", ",0.5,0.75,", "\na,F2,", ",0.5,1.75,")
+		type row struct {
+			Meter  string  `parquet:"meter,optional"`
+			Feeder string  `parquet:"feeder,optional"`
+			Sum    float64 `parquet:"load.sum,optional"`
+		}
+		file := r.expect(t, "aggregate?format=parquet&"+by)
+		if rows, err := parquet.Read[row](strings.NewReader(file), int64(len(file))); !slices.Equal(rows, []row{{"a", "F1", 3}, {"a", "F2", 7}}) {
+			t.Errorf("the Parquet file has %v: %v", rows, err)
+		}
+	}
+}
+
+func TestEnergyComesInColumns(t *testing.T) {
+	server := httptest.NewServer(newFeederRig(t, 2, "register", series("a", monday.Add(12*time.Hour), 15*time.Minute, 1, 2, 4, 7)).mux)
+	defer server.Close()
+	router := clientOf(t, server.URL)
+	q := client.Query{From: monday, To: monday.AddDate(0, 0, 1), Period: client.Day, Fields: []string{"load"}, ByMeter: true, By: []string{"feeder"}}
+	runs, err := router.EnergyRuns(t.Context(), q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := fmt.Sprint(runs.Fields)
+	for runs.Next() {
+		run := runs.Run()
+		got += fmt.Sprint(" ", run.Meter, run.Labels, time.Duration(run.Ends[0]-run.Times[0]), run.Values[1:], run.IsSummary())
+	}
+	want := "[meters value import export estimated breaks estimated_part] " +
+		"a[F1] 24h0m0s [[3] [3] [0] [0] [0] [0]] false a[F2] 24h0m0s [[3] [3] [0] [0] [0] [0]] false"
+	if got != want || runs.Err() != nil {
+		t.Errorf("the runs are %s: %v", got, runs.Err())
+	}
+	schema, err := router.Schema(t.Context())
+	if !slices.Equal(schema.Labels, []string{"feeder", "value"}) || !strings.HasPrefix(schema.Kinds["load"], "register") || schema.ColdBucket != 5*time.Minute {
+		t.Errorf("the schema is %+v: %v", schema, err)
 	}
 }

@@ -69,7 +69,7 @@ func AppendCSVText(dst, id []byte, exact bool) []byte {
 }
 
 func (c *csvFormat) appendRows(dst []byte, r *query.Rows) []byte {
-	c.head = appendCSVKey(c.head[:0], c.form, c.answer, r.Meter)
+	c.head = appendCSVKey(c.head[:0], c.form, c.answer, r)
 	if c.form.idsOnly {
 		return append(append(dst, c.head[:len(c.head)-1]...), '\n')
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -110,4 +111,37 @@ func TestTheClientHasAnAnswersDoubts(t *testing.T) {
 	if doubts := extent.Doubts(); err != nil || len(doubts) != 1 || doubts[0].Kind != client.Disputed || doubts[0].From.Unix() != 650 || len(extent.Warnings()) != 1 {
 		t.Errorf("got %+v and %q: %v", doubts, extent.Warnings(), err)
 	}
+}
+
+func TestColumnsTellOfADoubtOrALossBeforeItsRows(t *testing.T) {
+	rig, pages := newReadRig(t, longHistory()), new(atomic.Int64)
+	const soundPages = 4
+	rig.Doubts = func(timeline.GroupID) []cluster.Doubt {
+		if pages.Add(1) <= soundPages {
+			return nil
+		}
+		return []cluster.Doubt{{Kind: cluster.Unverified, To: timeline.Open}}
+	}
+	runs, err := clientOf(t, rig.url).ReadingRuns(t.Context(), client.Query{From: time.Unix(0, 0), To: time.Unix(1e6, 0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if x := runs.Extent(); x.To.Unix() != 1e6 || len(x.Doubts()) > 0 || runs.Loss() != nil {
+		t.Errorf("before the rows, the extent is %+v", x)
+	}
+	doubted := 0
+	for runs.Next() {
+		doubted += len(runs.Extent().Doubts())
+	}
+	if doubted == 0 || runs.Err() != nil {
+		t.Errorf("no run came after the doubt of page %d of %d: %v", soundPages+1, pages.Load(), runs.Err())
+	}
+	rig = newReadRig(t, fewReports())
+	group := rig.Current.Timeline.Place([]byte("c"), 640e9).Group
+	rig.Current.Groups = []cluster.Group{{ID: group, Losses: []cluster.KnownLoss{{From: 640e9, Until: 645e9, Proven: true}}}}
+	runs, err = clientOf(t, rig.url).ReadingRuns(t.Context(), client.Query{From: time.Unix(0, 0), To: time.Unix(1e6, 0)})
+	if err != nil || runs.Loss() == nil || !runs.Next() {
+		t.Fatalf("the loss is not known before the rows: %v", err)
+	}
+	runs.Close()
 }

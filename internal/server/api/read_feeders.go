@@ -35,11 +35,11 @@ func (f *readForm) chosenLabels() (tests []plan.Test) {
 func (f *readForm) groupedBy() plan.Group {
 	g := f.grouping()
 	g.By = slices.DeleteFunc(slices.Compact(slices.Clone(f.values["by"])), func(name string) bool { return name == "" })
-	switch {
-	case slices.Equal(g.By, []string{"meter"}):
-		g.By, g.ByMeter = nil, true
-	case slices.Contains(g.By, "meter") || len(g.By) > labels.MaxLabels:
-		f.fail(fmt.Sprintf("by is either meter, or up to %d labels", labels.MaxLabels))
+	g.ByMeter = slices.Contains(g.By, "meter")
+	if g.By = slices.DeleteFunc(g.By, func(name string) bool { return name == "meter" }); len(g.By) > labels.MaxLabels {
+		f.fail(fmt.Sprintf("by names meter, and up to %d labels", labels.MaxLabels))
+	} else if len(g.By) == 0 {
+		g.By = nil
 	}
 	return g
 }

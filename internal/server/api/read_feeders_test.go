@@ -237,16 +237,16 @@ func TestAMeterThatNeverReportedIsSilent(t *testing.T) {
 func TestBadQuestionsAboutFeedersSayWhatToChange(t *testing.T) {
 	r := newFeederRig(t, 1, "power", series("a", monday, time.Minute, 1, 2))
 	for target, advice := range map[string]string{
-		"readings?label=fedder:F1":                "has added feeder, value",
-		"readings?label=F1":                       "such as feeder:F1",
-		"changes?prefix=&label=feeder:F1":         "no parameter",
-		"aggregate?prefix=&by=meter&by=feeder":    "either meter",
-		"aggregate?prefix=&by=feeder&by=Feeder":   "more than once",
-		"energy?prefix=":                          "field is required, and must be one of voltage",
-		"energy?prefix=&field=load&step=1m":       "multiple of the cold bucket",
-		"energy?prefix=&field=load&hold=9y":       "limit of 366 days",
-		"voltage?prefix=&nominal=0":               "above 0",
-		"voltage?prefix=&precision=s&from=1&to=7": "multiples of 10 minutes",
+		"readings?label=fedder:F1":                                     "has added feeder, value",
+		"readings?label=F1":                                            "such as feeder:F1",
+		"changes?prefix=&label=feeder:F1":                              "no parameter",
+		"silent?prefix=&by=meter&by=feeder&since=2027-01-04T00:00:00Z": "either meter",
+		"aggregate?prefix=&by=feeder&by=Feeder":                        "more than once",
+		"energy?prefix=":                                               "field is required, and must be one of voltage",
+		"energy?prefix=&field=load&step=1m":                            "multiple of the cold bucket",
+		"energy?prefix=&field=load&hold=9y":                            "limit of 366 days",
+		"voltage?prefix=&nominal=0":                                    "above 0",
+		"voltage?prefix=&precision=s&from=1&to=7":                      "multiples of 10 minutes",
 	} {
 		r.expect(t, target, `"code":"invalid"`, advice)
 	}

@@ -42,7 +42,7 @@ func (f *figureFormat) appendRows(dst []byte, r *query.Rows) []byte {
 		return f.appendJSONRows(dst, r)
 	}
 	figures := f.answer.Figures
-	f.head = appendCSVKey(f.head[:0], f.form, f.answer, r.Meter)
+	f.head = appendCSVKey(f.head[:0], f.form, f.answer, r)
 	for i, t := range r.Times {
 		if dst = append(dst, f.head...); figures.Timed {
 			dst = append(f.times.append(append(f.times.append(dst, t), ','), f.answer.EndOf(r, i)), ',')
@@ -60,7 +60,7 @@ func (f *figureFormat) appendJSONRows(dst []byte, r *query.Rows) []byte {
 	if f.form.precision == rfc3339 {
 		quote = `"`
 	}
-	f.head = appendJSONKey(append(f.head[:0], "\n{"...), f.answer, r.Meter)
+	f.head = appendJSONKey(append(f.head[:0], "\n{"...), f.answer, r)
 	for i, t := range r.Times {
 		if f.rows {
 			dst = append(dst, ',')
@@ -111,13 +111,14 @@ func appendTotals(dst []byte, figures *query.Figures) []byte {
 	return dst[:len(dst)-1]
 }
 
-// appendJSONKey appends the member that has a row's meter or its labels, if it has either, and a comma.
-func appendJSONKey(dst []byte, a *query.Answer, key []byte) []byte {
-	switch {
-	case len(key) == 0:
+// appendJSONKey appends the members for whichever of a meter and labels the rows have, each with a comma.
+func appendJSONKey(dst []byte, a *query.Answer, r *query.Rows) []byte {
+	meter, key := r.Key(a.HasMeters())
+	if len(meter) > 0 {
+		dst = append(appendJSONText(append(dst, `"meter":`...), meter), ',')
+	}
+	if len(key) == 0 {
 		return dst
-	case len(a.By) == 0:
-		return append(appendJSONText(append(dst, `"meter":`...), key), ',')
 	}
 	dst = append(dst, `"labels":{`...)
 	for i, value := range query.LabelValues(key) {
@@ -126,7 +127,7 @@ func appendJSONKey(dst []byte, a *query.Answer, key []byte) []byte {
 	return append(dst[:len(dst)-1], "},"...)
 }
 
-// appendCSVNames appends the names of the columns that hold a row's meter or its labels, each with a comma.
+// appendCSVNames appends the names of the columns that hold a row's meter and its labels, each with a comma.
 func appendCSVNames(dst []byte, f *readForm, a *query.Answer) []byte {
 	for _, name := range a.KeyNames() {
 		dst = append(AppendCSVText(dst, []byte(name), f.exactIDs), ',')
@@ -135,9 +136,10 @@ func appendCSVNames(dst []byte, f *readForm, a *query.Answer) []byte {
 }
 
 // appendCSVKey appends a row's cells in those columns.
-func appendCSVKey(dst []byte, f *readForm, a *query.Answer, key []byte) []byte {
+func appendCSVKey(dst []byte, f *readForm, a *query.Answer, r *query.Rows) []byte {
+	meter, key := r.Key(a.HasMeters())
 	if a.HasMeters() {
-		return append(AppendCSVText(dst, key, f.exactIDs), ',')
+		dst = append(AppendCSVText(dst, meter, f.exactIDs), ',')
 	}
 	for _, value := range query.LabelValues(key) {
 		dst = append(AppendCSVText(dst, value, f.exactIDs), ',')

@@ -213,7 +213,7 @@ func (f *readForm) chosen(from, to int64) plan.Plan {
 	}
 	slices.Sort(q.Meters)
 	q.Meters = slices.Compact(q.Meters)
-	return q
+	return q.Within(point.KeyRange{Start: f.text("start_meter"), End: f.text("end_meter")})
 }
 
 func (f *readForm) grouping() plan.Group {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -58,7 +59,7 @@ func appendJSONText(dst, text []byte) []byte {
 }
 
 func (j *jsonFormat) appendRows(dst []byte, r *query.Rows) []byte {
-	j.head = appendJSONKey(append(j.head[:0], ",\n{"...), j.answer, r.Meter)
+	j.head = appendJSONKey(append(j.head[:0], ",\n{"...), j.answer, r)
 	first, idOnly := len(dst), j.form.idsOnly || r.Unheard()
 	if !idOnly {
 		j.head = append(append(j.head, `"time":`...), j.quote...)
@@ -124,7 +125,11 @@ func (j *jsonFormat) appendSummaries(dst []byte, r *query.Rows) []byte {
 }
 
 func (j *jsonFormat) end(dst []byte, err error) []byte {
-	dst = append(dst, "\n]"...)
+	return j.appendState(append(dst, "\n]"...), err, true)
+}
+
+// appendState appends what follows the rows in the answer's object. Before the answer has ended, that is what is known so far.
+func (j *jsonFormat) appendState(dst []byte, err error, ended bool) []byte {
 	lost, _ := errors.AsType[*query.LostError](err)
 	if err != nil && lost == nil {
 		// The error's own keys follow the rows, in place of its opening brace.
@@ -139,7 +144,9 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	}
 	dst = p.appendTime(append(dst, `,"from":`...), a.From)
 	dst = p.appendTime(append(dst, `,"to":`...), a.To)
-	dst = appendTotals(dst, a.Figures)
+	if ended {
+		dst = appendTotals(dst, a.Figures)
+	}
 	if a.RetainedFrom != 0 {
 		dst = p.appendTime(append(dst, `,"retained_from":`...), a.RetainedFrom)
 	}
@@ -155,7 +162,7 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	if a.More {
 		dst = appendJSONText(append(dst, `,"next":`...), j.form.lastMeter)
 	}
-	if j.form.explain {
+	if j.form.explain && ended {
 		dst = appendJSON(append(dst, `,"explain":`...), a.Explain())
 	}
 	if warnings := j.form.warnings(a); len(warnings) > 0 {
@@ -168,7 +175,7 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	if lost != nil {
 		return append(j.appendLost(dst, lost), `,"complete":false}`+"\n"...)
 	}
-	return append(dst, `,"complete":true}`+"\n"...)
+	return append(strconv.AppendBool(append(dst, `,"complete":`...), ended), "}\n"...)
 }
 
 func (j *jsonFormat) appendDoubts(dst []byte) []byte {

@@ -32,7 +32,7 @@ func (a *appender) Write(p []byte) (int, error) {
 func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 	p := &parquetFormat{form: form, answer: answer}
 	p.writer = parquetfile.NewWriter(&p.out, parquetfile.Columns{
-		Labelled: !answer.HasMeters(), Labels: answer.KeyNames(), Figures: answer.Figures,
+		NoMeters: !answer.HasMeters(), Keys: answer.KeyNames(), Figures: answer.Figures,
 		Fields: answer.Fields, IDsOnly: form.idsOnly, Posted: answer.IsFeed(),
 	})
 	p.reserve()

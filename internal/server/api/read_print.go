@@ -55,6 +55,7 @@ func (p *printer) print(rows *query.Rows) error {
 		}
 	}
 	if p.filling == nil {
+		p.tellNews()
 		p.out.bytes = p.format.appendRows(p.out.bytes, rows)
 		return p.sendIfDue()
 	}
@@ -66,6 +67,13 @@ func (p *printer) print(rows *query.Rows) error {
 		return p.sendOldest()
 	}
 	return nil
+}
+
+// tellNews precedes any rows that the sender is given.
+func (p *printer) tellNews() {
+	if columns, has := p.format.(*columnsFormat); has {
+		p.out.bytes = columns.appendNews(p.out.bytes)
+	}
 }
 
 // takeJob reports whether there is a job to fill.
@@ -102,7 +110,7 @@ func (p *printer) collect() {
 	} else {
 		p.answer.Aside(func() { <-job.done })
 	}
-	switch {
+	switch p.tellNews(); {
 	case p.err != nil:
 	case len(p.out.bytes) == 0:
 		p.out.bytes, job.text = job.text, p.out.bytes

@@ -41,12 +41,12 @@ func (f *readForm) spelling(answer *query.Answer) (format rowFormat, next func()
 	case "csv":
 		format = &csvFormat{form: f, answer: answer}
 	case "columns":
-		format = columnsFormat{jsonFormat{form: f, answer: answer}}
+		format = &columnsFormat{ending: jsonFormat{form: f, answer: answer}}
 	case "parquet":
 		table := newParquetFormat(f, answer)
 		format, next = table, table.next
 	}
-	if answer.Figures != nil && f.format != "parquet" {
+	if answer.Figures != nil && f.format != "parquet" && f.format != "columns" {
 		format = newFigureFormat(f, answer, format)
 	}
 	if f.endMark != "" {

@@ -18,7 +18,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
-	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -167,13 +166,9 @@ func (t *plainTable) next(use func(cells []string) error) error {
 // tablePage returns the meters that a page of a table begins with, and the most that it may have.
 func (f *readForm) tablePage() (sel point.Selector, limit int) {
 	f.precision, _ = parsePrecision(f.text("precision")) // The route has checked it.
-	sel, limit = f.chosen(0, 0).Scan, f.count("limit", maxMeterPage, maxMeterPage)
-	some := true
+	p := f.chosen(0, 0)
 	if after := f.text("after"); after != "" {
-		sel, some = query.StartingAt(sel, after+"\x00")
+		p = p.Within(point.KeyRange{Start: after + "\x00"})
 	}
-	if !some {
-		sel = point.Selector{Keys: point.KeyRange{End: "\x00"}}
-	}
-	return sel, limit
+	return p.Scan, f.count("limit", maxMeterPage, maxMeterPage)
 }

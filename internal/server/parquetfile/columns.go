@@ -32,15 +32,16 @@ type Columns struct {
 	IDsOnly, Posted bool
 	// Microseconds is set if the times are to count those, as Spark needs.
 	Microseconds bool
-	// If Labelled is set, Labels take the place of the meter. Figures, if set, take that of the fields.
-	Labelled bool
-	Labels   []string
-	Figures  *query.Figures
+	// Keys name the first columns, which by default are only the meter's. That comes before the labels', unless NoMeters is set.
+	Keys     []string
+	NoMeters bool
+	// Figures, if set, take the place of the fields.
+	Figures *query.Figures
 }
 
 func (c Columns) keys() []string {
-	if c.Labelled {
-		return c.Labels
+	if c.NoMeters || len(c.Keys) > 0 {
+		return c.Keys
 	}
 	return []string{"meter"}
 }

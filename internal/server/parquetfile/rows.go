@@ -12,13 +12,14 @@ import (
 // addRows gives every column its cells of the first n rows of a run.
 func (w *Writer) addRows(r *query.Rows, n int, end rowEnd) {
 	keys := len(w.layout.keys())
-	switch {
-	case w.layout.Labelled:
-		for i, value := range query.LabelValues(r.Meter) {
-			w.columns[i].repeatText(value, n)
-		}
-	case len(r.Meter) > 0:
-		w.columns[0].repeatText(r.Meter, n)
+	meter, labels := r.Key(!w.layout.NoMeters)
+	labelColumns := w.columns
+	if len(meter) > 0 {
+		w.columns[0].repeatText(meter, n)
+		labelColumns = w.columns[1:]
+	}
+	for i, value := range query.LabelValues(labels) {
+		labelColumns[i].repeatText(value, n)
 	}
 	switch rest, figures := w.columns[keys:], w.layout.Figures; {
 	case w.layout.IDsOnly:

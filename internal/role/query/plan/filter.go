@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
 
 // Filter chooses among the scanned meters. The stores apply it, before they reduce anything.
 type Filter struct {
@@ -50,6 +54,27 @@ func Matches(label, pattern string) Test {
 // Where returns the plan with further tests. It can only have fewer rows, or rows of fewer points.
 func (p Plan) Where(tests ...Test) Plan {
 	p.Tests = slices.Concat(p.Tests, tests)
+	return p
+}
+
+// Within returns the plan for those of its meters whose ids lie in a range. If none can, its Scan selects no id either.
+func (p Plan) Within(keys point.KeyRange) Plan {
+	if len(p.Meters) > 0 {
+		first, _ := slices.BinarySearch(p.Meters, keys.Start)
+		if p.Meters = p.Meters[first:]; keys.End != "" {
+			kept, _ := slices.BinarySearch(p.Meters, keys.End)
+			p.Meters = p.Meters[:kept]
+		}
+		p.NoMeters = p.NoMeters || len(p.Meters) == 0
+	} else {
+		if p.Keys.Start = max(p.Keys.Start, keys.Start); keys.End != "" && (p.Keys.End == "" || keys.End < p.Keys.End) {
+			p.Keys.End = keys.End
+		}
+		p.NoMeters = p.NoMeters || p.Keys.End != "" && p.Keys.Start >= p.Keys.End
+	}
+	if p.NoMeters {
+		p.Meters, p.Keys = nil, point.KeyRange{End: "\x00"}
+	}
 	return p
 }
 

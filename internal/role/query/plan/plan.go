@@ -53,7 +53,8 @@ type Group struct {
 
 	// ByMeter keeps the meters apart.
 	ByMeter bool
-	// By names labels. Each combination of their values has rows of its own. Beside ByMeter, it only adds them to each meter's rows.
+	// By names labels. Each combination of their values has rows of its own. Beside ByMeter, each meter's rows carry them, and
+	// a step within which they change has a row for each combination.
 	By []string
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -207,7 +208,7 @@ func (o *EnergyOracle) Check(a *query.Answer) error {
 	rows, err := a.Next()
 	for last := (EnergyRow{Time: math.MinInt64}); rows != nil; rows, err = a.Next() {
 		for i, t := range rows.Times {
-			row, figure := EnergyRow{string(rows.Meter), t}, func(column int) float64 { return rows.Values[column][i].Float() }
+			row, figure := EnergyRow{MeterKey(string(rows.Meter), string(rows.Labels)), t}, func(column int) float64 { return rows.Values[column][i].Float() }
 			got := EnergySum{Value: figure(1), Import: figure(2), Seconds: figure(0) * time.Duration(a.End(t)-t).Seconds(), Estimated: figure(4) != 0}
 			if o.Kind.Quantity.IsTotal() {
 				got.Breaks, got.EstimatedPart = figure(5), figure(6)
@@ -271,4 +272,12 @@ type EnergyQuery struct {
 // Planned returns the plan.
 func (q EnergyQuery) Planned() plan.Plan {
 	return q.Grouped(q.Group, plan.Energy{Field: q.Field, Hold: q.Hold, PerHour: q.PerHour})
+}
+
+// MeterKey returns the Key of a meter's rows that carry some labels, or none. Keys sort as the rows do.
+func MeterKey(meter, labels string) string {
+	if labels == "" {
+		return meter
+	}
+	return strings.ReplaceAll(meter, "\x00", "\x00\x01") + "\x00\x00" + labels
 }
