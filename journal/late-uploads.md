@@ -25,7 +25,10 @@ Settling only adds empty objects. Overwriting there would let a drill on copied 
 
 **Settling came first, and starved the upload.** With 1.5 s for each request and a new leader every 14 s, nothing went cold in 150 s. It now runs in a task of its own. That alone did not help, since its commit made a manifest due, which took three requests in the middle of the upload. Putting off the commit instead had each short-lived leader settle the same names again. Moving it to the end of the chores would only have starved the settling, until the bound on fallen intents stopped the uploads too.
 
-**A proxy that repeats an answered upload** looks like a new sender. Blanking every dead object until it expires would add about 700 names a day to each group's listing, by count. But a service refuses a signature after 15 minutes, by its own clock. So a sweep blanks only what may be under 40 minutes old, and frees the name later. Only flagged names stay for good. A service that takes unsigned requests has no such bound.
+**A proxy that repeats an answered upload** looks like a new sender. Blanking every dead object until it expires would add about 700 names a day to each group's listing, by count. But a service refuses a signature after 15 minutes, by its own clock. So a sweep blanks only what may be under 40 minutes old, and frees the name later. Only flagged names stay for good.
+
+**An unsigned upload** had no such bound, and that is the default with `cold-store`. Keeping every name would cost it 770,000 empty files a group in three years. So it tells its time in each answer, an upload repeats that,
+and it refuses one that is 15 minutes old. Only its own clock counts, so a store with a wrong one still uploads. Any other service that is used with no key keeps every name.
 
 **A copy of the disks from before a delete** uploaded the erased values under names of its own.
 
@@ -36,6 +39,7 @@ Settling only adds empty objects. Overwriting there would let a drill on copied 
 | Control looks for such deletes | Its first look races with the stores' first uploads |
 | **A store reads the records of orders before an upload's first object** | Chosen. It costs two listings, side by side with the manifest. Once the object is there, the delete's proof finds it |
 
-A copy that is paused between that look and the upload can still get past. A copy of the bucket must keep its empty objects.
+A copy that was paused between that look and the upload could still get past. Looking again after the upload would leave the values there for a while, or for good after a crash.
+So a site that is not the home first puts a notice, which the delete's proof waits for, and then looks again. The home pays nothing. A copy of the bucket must keep its empty objects.
 
 **Deletions that arrive late** have no such condition in S3. So the manual has a copy put back under a new prefix, which no old request names. In place, reads of what was deleted fail.

@@ -54,6 +54,18 @@ Requiring most stores or witnesses on the recovering side would refuse the scrip
 really lost most nodes, and a working control with few stores could still be beyond the cut. Fencing the old control needs to reach it. The command is
 itself the operator's word that the silent nodes have stopped. The other side stops and keeps its disks, and gives no wrong answer.
 
+## A backup in an upgrade: has a fix wherever a new node takes part
+
+| Who runs `4c6f07b7` | What went wrong | Now |
+|---|---|---|
+| Stores | They wrote their manifests unasked, and a restore took those for a whole backup though the command had failed. An order could also come within the round that wrote the record | The record has a round of its own, before which the router asks. A backup from an upgrade counts only with its record |
+| The router that began it | Its id bears no revision, so nothing showed a retention that was shortened and put back | New stores and routers refuse it |
+| The router of the last round, and the store that writes the record | Neither asks | No fix |
+
+In the last case a new node hears at most a request for a fresh view, as for a query, and the `Overtake` that an export sends too. So control cannot know that a backup runs. To refuse all deletes and shorter retentions until
+format 5 would leave a full bucket with no cure, and an older leader would not refuse. A restore names the delete, since each manifest has the edits. It cannot tell a retention that was shorter during the backup from one that
+was shorter the day before: both leave the same `RetainedFrom` and the same settings. `test/fixed/backup-by-older-nodes-passes-for-whole.py` has all three cases.
+
 ## Loans that are waived or forgotten
 
 This was reasoned later, and has had no second reader. A source knows of a restored cluster only by its loan, so with none it can protect that cluster only by never deleting.

@@ -57,13 +57,17 @@ func (v *View) BackupID(random string) string {
 	return random + revisionMark + strconv.FormatUint(v.Revision, 10)
 }
 
+// NeedsRecord reports whether only its record shows a backup to be whole. Stores of format 4 write their manifests without asking
+// whether an order has spoilt it.
+func NeedsRecord(backupID string) bool { return strings.Contains(backupID, revisionMark) }
+
 // hasOrderSince reports whether an order that may have shortened a retention came after the revision in a backup's id. The settings
 // cannot show that, since they may have been put back. Every change of them leaves a receipt with an answer.
 func (v *View) hasOrderSince(backupID string) bool {
 	_, digits, _ := strings.Cut(backupID, revisionMark)
 	revision, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil {
-		return false // A router of format 4 began it.
+		return true // A router of format 4 began it, so no order can be shown to be earlier.
 	}
 	later := v.Orders.After(revision)
 	someAreForgotten := len(later) == KeptReceipts

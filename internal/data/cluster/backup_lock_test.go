@@ -17,7 +17,7 @@ func TestABackupIsSpoiltUnlessThisControlListsItOrBeforeFormat5ByALaterDelete(t 
 		"format 4, an earlier delete":  {View{Format: Format4, Edits: deleteAt(9)}, false},
 		"format 4, a delete meanwhile": {View{Format: Format4, Edits: deleteAt(10)}, true},
 	} {
-		if got := c.view.Spoils(&BackupRequest{ID: "b", Began: 10}); got != c.spoilt {
+		if got := c.view.Spoils(&BackupRequest{ID: c.view.BackupID("b"), Began: 10}); got != c.spoilt {
 			t.Errorf("%s: spoilt is %t", name, got)
 		}
 	}
@@ -39,7 +39,7 @@ func TestBeforeFormat5ABackupIsSpoiltByALaterOrder(t *testing.T) {
 		"an order meanwhile":         {id, []Receipt{order(10), order(11)}, true},
 		"only tickets became stale":  {id, []Receipt{{Revision: 11}}, false},
 		"receipts have been dropped": {id, many, true},
-		"an older router began it":   {"b", []Receipt{order(10)}, false},
+		"an older router began it":   {"b", []Receipt{order(10)}, true},
 	} {
 		view := View{Format: Format4, Orders: Orders{Receipts: c.receipts}}
 		if got := view.Spoils(&BackupRequest{ID: c.id}); got != c.spoilt {

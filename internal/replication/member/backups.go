@@ -9,7 +9,7 @@ import (
 
 // ErrSpoilt ends a backup that control no longer lists.
 var ErrSpoilt = rpc.Errorf(rpc.Conflict, "the backup was abandoned, or a delete, a shorter retention or a recovery came while it ran, "+
-	"or during an upgrade any order but an import; it is not whole, so begin it again, which keeps what is copied")
+	"or during an upgrade any order but an import, or an older router began it; it is not whole, so begin it again, which keeps what is copied")
 
 // BeginBackup has control keep deletes off a backup, and returns the view with which that begins.
 func (a Admin) BeginBackup(id string, timeout time.Duration) (*cluster.View, error) {

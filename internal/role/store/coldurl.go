@@ -57,6 +57,11 @@ func (c *currentBucket) HonoursRequired() bool {
 	return bucket.HonoursRequired(b)
 }
 
+func (c *currentBucket) TakesOldUploads() bool {
+	b, err := c.current()
+	return err != nil || bucket.TakesOldUploads(b)
+}
+
 func (c *currentBucket) PutNewTracked(name string, data []byte) (bool, error) {
 	b, err := c.current()
 	if err != nil {

@@ -55,6 +55,7 @@ type S3 struct {
 	versioning      atomic.Bool
 	honoursRequired atomic.Bool
 	digests         digests
+	expiry          expiry
 	patience        time.Duration // callTimeout, which tests lower
 	pacer           pacer
 }
@@ -89,7 +90,7 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 		return nil, err
 	}
 	s := &S3{bucket: name, folder: folder, patience: callTimeout}
-	transport := withRequired{withTracking{vetted{newTransport(roots), vet}}, &s.honoursRequired}
+	transport := withRequired{withExpiry{withTracking{vetted{newTransport(roots), vet}}, &s.expiry}, &s.honoursRequired}
 	s.core, err = minio.NewCore(u.Host, &minio.Options{
 		Creds:      keyChain(),
 		Secure:     u.Scheme == "https",

@@ -38,6 +38,7 @@ var (
 	errTooLarge     = refusal(http.StatusBadRequest, "EntityTooLarge", "an object holds at most 5 GiB")
 	errSignature    = refusal(http.StatusForbidden, "AccessDenied", "the request is not signed with the cold store's AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	errSkewed       = refusal(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than 15 minutes from the cold store's")
+	errExpired      = refusal(http.StatusBadRequest, "ExpiredToken", "the upload was made over 15 minutes ago; send it afresh")
 	errUnsupported  = refusal(http.StatusNotImplemented, "NotImplemented", "cold-store supports creating a bucket, whole uploads with no condition but If-None-Match: *, reads, deletes and ListObjectsV2 without a delimiter")
 )
 

@@ -71,6 +71,7 @@ func (s *Server) Close() error {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(s.config.Delay)
+	w.Header().Set(bucket.TimeHeader, strconv.FormatInt(time.Now().Unix(), 10))
 	if bucket.HasQuickSHA256() {
 		w.Header().Set(bucket.PrefersSHA256Header, "1")
 	}
@@ -142,6 +143,8 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 		return errUnsupported
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		return s.get(w, r, name)
+	case r.Method == http.MethodPut && hasExpired(r):
+		return errExpired
 	case r.Method == http.MethodPut:
 		if err := s.checkRequired(w, r, bucket); err != nil {
 			return err
@@ -158,6 +161,12 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 		return nil
 	}
 	return errUnsupported
+}
+
+// hasExpired reports whether an upload was made so long ago that a signature would have lapsed. Its object may have been erased since.
+func hasExpired(r *http.Request) bool {
+	told, err := strconv.ParseInt(r.Header.Get(bucket.TimeHeader), 10, 64)
+	return err == nil && time.Since(time.Unix(told, 0)).Abs() > maxSkew
 }
 
 // checkRequired refuses a request if the bucket lacks the object that it requires. So a deletion or a blanking that was

@@ -165,7 +165,7 @@ func (s *site) advanceBackup(h *host, run *backup.Run, keep time.Duration) error
 		if view, err = admin.BeginBackup(id, time.Second); err != nil {
 			return err
 		}
-		run.BackupRequest = cluster.BackupRequest{URL: cmp.Or(run.URL, backupURL), ID: id, Began: view.Clock.Now(), Keep: keep}
+		run.BackupRequest = cluster.BackupRequest{URL: cmp.Or(run.URL, backupURL), ID: view.BackupID(id), Began: view.Clock.Now(), Keep: keep}
 		for _, g := range view.Groups[1:] {
 			if g.Live {
 				run.Groups = append(run.Groups, g.ID)

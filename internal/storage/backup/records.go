@@ -20,8 +20,8 @@ import (
 )
 
 // A backup is whole once each of its groups has a manifest of it. Its record is then written, and names those manifests. Pruning counts
-// only backups with records. A restore and a check also count a backup that has all its manifests and no record. So does the pruning of a
-// full bucket, if that backup is of cluster format 1.
+// only backups with records. A restore and a check also count a backup that has all its manifests and no record, unless it was made
+// during an upgrade. So does the pruning of a full bucket, if that backup is of cluster format 1.
 
 const (
 	recordPrefix = "/backup-"
@@ -321,15 +321,16 @@ func (t *Archive) looseParts(h *holdings, records []*catalog.Record, damaged *[]
 // assemble makes records for the backups that have none, in order of time.
 func assemble(loose []loosePart) (whole, unfinished []*catalog.Record) {
 	byTime := map[int64]*catalog.Record{}
-	needs := map[int64][]timeline.GroupID{}
+	needs, needsRecord := map[int64][]timeline.GroupID{}, map[int64]bool{}
 	for _, p := range loose {
 		r := cmp.Or(byTime[p.Began], &catalog.Record{Number: p.Number, Began: p.Began, Parts: map[timeline.GroupID]cluster.BackupPart{}})
 		r.Number, r.Parts[p.group] = min(r.Number, p.Number), p.part()
 		byTime[p.Began], needs[p.Began] = r, p.Groups
+		needsRecord[p.Began] = needsRecord[p.Began] || cluster.NeedsRecord(p.ID)
 	}
 	slices.SortStableFunc(loose, func(a, b loosePart) int { return cmp.Compare(a.Began, b.Began) })
 	for _, began := range slices.Sorted(maps.Keys(byTime)) {
-		r, lacking := byTime[began], false
+		r, lacking := byTime[began], needsRecord[began]
 		for _, group := range needs[began] {
 			if r.Parts[group].Manifest != "" {
 				continue

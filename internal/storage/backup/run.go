@@ -34,7 +34,8 @@ type GroupCall func(group timeline.GroupID, request []byte) (answer []byte, err 
 func (r *Run) Advance(rt sched.Runtime, call GroupCall) {
 	r.BackupProgress = cluster.BackupProgress{}
 	if !r.Recorded {
-		if r.copyParts(rt, call); len(r.Pending) > 0 {
+		// The record has a round of its own, since the router asks before each whether an order has spoilt the backup.
+		if asked := r.copyParts(rt, call); asked > 0 {
 			return
 		}
 	}
@@ -67,7 +68,8 @@ func (r *Run) Advance(rt sched.Runtime, call GroupCall) {
 	r.Whole = len(r.Pending) == 0
 }
 
-func (r *Run) copyParts(rt sched.Runtime, call GroupCall) {
+// copyParts returns how many groups had no part yet.
+func (r *Run) copyParts(rt sched.Runtime, call GroupCall) int {
 	asked := slices.DeleteFunc(slices.Clone(r.Groups), func(g timeline.GroupID) bool { return r.Parts[g].Manifest != "" })
 	request := r.BackupRequest
 	request.Parts, request.MakeRoom, r.FinishedBytes = nil, false, 0
@@ -88,6 +90,7 @@ func (r *Run) copyParts(rt sched.Runtime, call GroupCall) {
 		r.FinishedBytes, r.Parts[asked[i]] = r.FinishedBytes+answer.TotalBytes, *answer.Part
 	}
 	r.shareRoom(rt, answers, call)
+	return len(asked)
 }
 
 // shareRoom has the groups whose parts are whole prune too if the bucket has refused an object, since the room may be in their

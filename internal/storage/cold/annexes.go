@@ -88,6 +88,6 @@ func firstRound(annexes []catalog.Annex) []catalog.Annex {
 
 // putCopy uploads one of a snapshot's files under the standing intent.
 func (k *Keeper) putCopy(l *objstore.Labour, hot objstore.Snapshot, copied catalog.Copy) error {
-	proceed := func() error { return cmp.Or(k.checkDeletesOnce(), k.intentStands()) }
+	proceed := func() error { return cmp.Or(k.clearUpload(), k.intentStands()) }
 	return l.PutFile(objstore.FileOfCopy(copied), proceed, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
 }

@@ -76,7 +76,7 @@ type Keeper struct {
 	handoverEnded time.Duration
 	backlog       backlog
 	uploading     uint64 // the intent of the upload under way
-	unchecked     bool   // whether it has points, and has yet to look for deletes that the cluster lacks
+	notice        string // the name of its notice, if it has points and has yet to look for deletes that the cluster lacks
 	answered      uint64 // the last intent that left no request on its way
 	copied        bool   // whether all of that upload's summaries were copied from other files
 	// firstLook holds the manifests that a new leader listed first. Its first manifest uses that listing instead of another, which helps a

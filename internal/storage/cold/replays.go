@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -34,6 +35,6 @@ func (r *replays) note(below uint64, now time.Duration) {
 
 // keepsName reports whether an upload may still arrive under the name of a dead object or a blank, and bring back erased values.
 func (s *sweeper) keepsName(o objstore.Object, v *verdict) bool {
-	recent := o.Revision >= s.replays.below && s.keeper.editor.Format() >= cluster.FormatNamedUploads
-	return v.held.flagged[o.Name] || recent && hasPoints(o)
+	replayable := o.Revision >= s.replays.below || bucket.TakesOldUploads(s.keeper.tier.Bucket.Bucket)
+	return v.held.flagged[o.Name] || replayable && hasPoints(o) && s.keeper.editor.Format() >= cluster.FormatNamedUploads
 }

@@ -1,11 +1,14 @@
 package cold
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -53,5 +56,27 @@ func TestOnlyAFlaggedBlankOutlastsTheWindow(t *testing.T) {
 	}
 	if r.MustRun(k, 5*time.Hour, time.Minute); slices.Contains(blanks(), plain) || !slices.Contains(blanks(), flagged) {
 		t.Errorf("after five hours the blanks are %v; of the first two, only %s has a flag", blanks(), flagged)
+	}
+}
+
+// ageless is a service that takes an upload of any age.
+type ageless struct{ bucket.Bucket }
+
+func (ageless) TakesOldUploads() bool { return true }
+
+func TestNoNameIsFreedWhereAnUploadOfAnyAgeIsTaken(t *testing.T) {
+	t.Parallel()
+	r := coldtest.New(t, time.Second)
+	r.Config, r.Interval = cluster.DefaultSettings(), int64(time.Minute)
+	r.Config.Fields, r.Config.HotRetention, r.Config.ColdRetention = []string{"load"}, time.Hour, 30*day
+	l := r.Lead()
+	k := NewTier(r, ageless{l}, 1<<20).NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil)
+	r.MustRun(k, 3*time.Hour, 10*time.Minute)
+	early := slices.DeleteFunc(r.Names(), func(name string) bool { return !strings.HasSuffix(name, ".000000") })
+	if r.MustRun(k, 30*time.Hour, 10*time.Minute); len(early) == 0 || slices.Contains(r.Names(), early[0]) {
+		t.Fatalf("of %v, the first is still live", early)
+	}
+	if err := r.Objects.PutNew(early[0], []byte("erased values")); !errors.Is(err, bucket.ErrExists) {
+		t.Errorf("a repeat of the upload got %v", err)
 	}
 }

@@ -44,8 +44,8 @@ type Tier struct {
 	Former func() string
 	// Record, if set, returns what control knows of the record of orders.
 	Record func() cluster.Record
-	// CheckDeletes, if set, returns an *objstore.LackedDelete if the bucket records one.
-	CheckDeletes func() error
+	// CheckDeletes, if set, returns an *objstore.LackedDelete if the bucket records one, and whether this site may be a copy.
+	CheckDeletes func() (away bool, _ error)
 	// Bequeath, if set, returns once control has declared lost the strays in the manifest of a group's lost history.
 	// GivenUp then reports whether an operator has accepted that, and which rows are to go.
 	Bequeath func(folder string, _ *catalog.Catalog, _ *cluster.Portrait) ([]catalog.Stray, error)

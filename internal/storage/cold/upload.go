@@ -220,7 +220,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 		return errUnsettled
 	}
 	if k.Health().outdated != nil { // The upload would fail only after much work.
-		if err := k.checkDeletes(); err != nil {
+		if _, err := k.checkDeletes(); err != nil {
 			return err
 		}
 	}
@@ -228,7 +228,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 		return err
 	}
 	k.settleMeanwhile() // A new leader's intent is what makes its predecessor's fall.
-	k.uploading, k.unchecked = edit.Intent, len(k.uploadsFor(edit, until)) > 0
+	k.uploading, k.notice = edit.Intent, k.noticeFor(edit, until)
 	defer func() { k.uploading = 0 }()
 	if k.firstLook != nil { // That listing would be stale by the time of the first upload.
 		if err := k.beforePut(); err != nil {
@@ -303,33 +303,9 @@ func (k *Keeper) beforePut() error {
 		return err
 	}
 	if k.tier.Runtime.Elapsed() < k.published.restUntil {
-		return k.checkDeletesOnce()
+		return k.clearUpload()
 	}
-	return sched.Together(k.tier.Runtime, k.checkDeletesOnce, func() error { _, err := k.publish(); return err })
-}
-
-// checkDeletesOnce is checkDeletes for the first object of an upload that has points.
-func (k *Keeper) checkDeletesOnce() (err error) {
-	if k.unchecked {
-		err = k.checkDeletes()
-		k.unchecked = err != nil
-	}
-	return err
-}
-
-// checkDeletes fails if the bucket records a delete that the cluster lacks, as when this is a copy of its disks from before that. Once
-// an upload's first object is there, no such delete can end without seeing it.
-func (k *Keeper) checkDeletes() error {
-	if k.tier.CheckDeletes == nil {
-		return nil
-	}
-	err := k.tier.CheckDeletes()
-	k.health.update(func(h *Health) {
-		if lacked, _ := errors.AsType[*objstore.LackedDelete](err); lacked != nil || err == nil {
-			h.outdated = lacked
-		}
-	})
-	return err
+	return k.clearUpload(func() error { _, err := k.publish(); return err })
 }
 
 // upload stores the file that write produces, unless it has no rows.

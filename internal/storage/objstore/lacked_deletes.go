@@ -24,24 +24,25 @@ func (d *LackedDelete) Error() string {
 }
 
 // FindLackedDelete returns a *LackedDelete if there is one. The bucket's home heeds only its own record, since the others are copies'.
-func (t *Store) FindLackedDelete(current func() *cluster.View, site uint64) error {
+// It also reports whether the site is another than the home, and so may be a copy.
+func (t *Store) FindLackedDelete(current func() *cluster.View, site uint64) (away bool, err error) {
 	view := current()
 	if !view.HasMarkedBucket() {
-		return nil
+		return false, nil
 	}
 	var home uint64
-	err := sched.Together(t.Runtime,
+	err = sched.Together(t.Runtime,
 		func() error { return t.findDeleteAt(current, site, site, view.Record.Last) },
 		func() (err error) { home, err = Home(t.Bucket, view.Cluster); return err },
 	)
 	if err != nil || home == site {
-		return err
+		return false, err
 	}
 	others := view.Record.Leaving(site, view.Record.Last)
 	if !slices.ContainsFunc(others, func(left cluster.Parting) bool { return left.Site == home }) {
 		others = append(slices.Clip(others), cluster.Parting{Site: home})
 	}
-	return sched.Parallel(t.Runtime, len(others), len(others), func(i int) error {
+	return true, sched.Parallel(t.Runtime, len(others), len(others), func(i int) error {
 		return t.findDeleteAt(current, site, others[i].Site, others[i].Last)
 	})
 }

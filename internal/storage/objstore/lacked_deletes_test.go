@@ -41,7 +41,7 @@ func TestOnlyADeleteThatTheClusterLacksAndMustHeedStopsUploads(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = New(sched.Real{}, b).FindLackedDelete(func() *cluster.View { return view }, c.site)
+		_, err = New(sched.Real{}, b).FindLackedDelete(func() *cluster.View { return view }, c.site)
 		if _, lacked := errors.AsType[*LackedDelete](err); lacked != c.lacked || !lacked && err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
