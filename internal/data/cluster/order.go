@@ -110,6 +110,7 @@ func (o *Order) Describe() string {
 	add(len(o.Hosts) > 0, "revoke %s", Named("host", slices.Sorted(maps.Keys(o.Hosts))))
 	add(o.Tables.Labels != 0, "expect version %d of the labels, and refuse older ones", o.Tables.Labels)
 	add(o.Tables.Exchanges != 0, "expect version %d of the exchanges, and refuse older ones", o.Tables.Exchanges)
+	add(o.Tables.Facts, "expect facts or exchanges")
 	add(o.Seal != nil, "a recovery of control, by this cluster or a copy of it")
 	add(o.Unknown, "orders up to number %d that the bucket has lost, which you have to repeat", o.Slot)
 	return strings.Join(parts, ", ")

@@ -66,11 +66,13 @@ type Farewell struct {
 type Tables struct {
 	Labels    uint64 `json:",omitempty"`
 	Exchanges uint64 `json:",omitempty"`
+	// Facts is set before the first version with any facts or exchanges is made.
+	Facts bool `json:",omitempty"`
 }
 
 // With returns the later version of each.
 func (t Tables) With(other Tables) Tables {
-	return Tables{max(t.Labels, other.Labels), max(t.Exchanges, other.Exchanges)}
+	return Tables{max(t.Labels, other.Labels), max(t.Exchanges, other.Exchanges), t.Facts || other.Facts}
 }
 
 // Dropped describes the manifests that may show orders which an operator has dropped.
@@ -112,6 +114,12 @@ func (v *View) RecordsOrders() bool { return v.Format >= FormatOrders && v.HasMa
 // OrdersInDoubt reports whether control may lack orders that were acknowledged.
 func (v *View) OrdersInDoubt() bool {
 	return v.Record.Unsettled() || !v.Record.Covers && len(v.Unheard()) > 0
+}
+
+// LacksFacts reports whether the view shows that no facts or exchanges have ever been imported. A restore may have brought some.
+func (v *View) LacksFacts() bool {
+	restoredTables := slices.ContainsFunc(v.Groups, func(g Group) bool { return g.FirstLabels != nil })
+	return !v.Record.Tables.Facts && !restoredTables && !v.OrdersInDoubt()
 }
 
 // doubtOfOrders covers all points, since a lost delete or replace may concern any.

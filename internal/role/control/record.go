@@ -277,6 +277,9 @@ func (l *leader) recordTables(tables cluster.Tables) (none, error) {
 		if tables.Exchanges <= known.Exchanges {
 			tables.Exchanges = 0
 		}
+		if tables.Facts = tables.Facts && !known.Facts; tables.Facts {
+			d.Record.Tables.Facts = true
+		}
 		if d.view.RecordsOrders() && tables != (cluster.Tables{}) {
 			l.addPending(d, cluster.Order{Tables: tables})
 			d.Record.Tables = known.With(tables)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -75,8 +76,16 @@ func (c *calls) page(group timeline.GroupID, s priority, request []byte, query s
 
 // firstSilence returns how long a group may take to show that it has a call.
 func (c *calls) firstSilence(group timeline.GroupID) time.Duration {
-	view, down := c.agent.View(), 0
-	if !c.dispensable || int(group) >= len(view.Groups) {
+	if !c.dispensable {
+		return pageTimeout
+	}
+	return patienceWith(c.agent.View(), group)
+}
+
+// patienceWith is firstSilence for a caller that can do without the group.
+func patienceWith(view *cluster.View, group timeline.GroupID) time.Duration {
+	down := 0
+	if int(group) >= len(view.Groups) {
 		return pageTimeout
 	}
 	for _, m := range view.Groups[group].Members {

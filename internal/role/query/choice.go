@@ -44,8 +44,12 @@ func (r *Reader) newSurvey(q *plan.Plan, p program, deadline sched.Deadline) (*s
 	census, _ := q.Reduce.(plan.Census)
 	usesFacts := (s.report == reportOfEnergy || census.Overdue) && view.Settings.ColdURL != ""
 	if namesLabels || usesFacts {
-		current, err := r.currentLabels(namesLabels, min(pageTimeout, deadline.Left()))
-		if err != nil {
+		patience, mayDoWithout := pageTimeout, !namesLabels && view.LacksFacts()
+		if mayDoWithout {
+			patience = patienceWith(view, labels.Group)
+		}
+		current, err := r.currentLabels(namesLabels, min(patience, deadline.Left()))
+		if err != nil && (!mayDoWithout || !r.confirmsNoFacts(deadline)) {
 			return nil, err
 		}
 		if usesFacts {

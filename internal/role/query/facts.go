@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
@@ -25,6 +26,12 @@ func factSourcesOf(current labelling.Current, kind point.FieldKind, field string
 		sources.exchanges = current.Exchanges
 	}
 	return sources
+}
+
+// confirmsNoFacts asks control whether the cluster has never had any, for when the group that names their files is away.
+func (r *Reader) confirmsNoFacts(deadline sched.Deadline) bool {
+	view, err := r.agent.Fresh(min(coveringTimeout, deadline.Left()))
+	return err == nil && view.LacksFacts()
 }
 
 func (s *factSources) append(dst []byte) []byte {

@@ -26,6 +26,7 @@ const DefaultTimeout = 10 * time.Minute
 type Agent interface {
 	View() *cluster.View
 	Covering(sel point.Selector, timeout time.Duration) (*cluster.View, error)
+	Fresh(timeout time.Duration) (*cluster.View, error)
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
 	// Congested returns the total time so far during which pages have been reaching this node slowly.

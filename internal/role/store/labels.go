@@ -111,10 +111,13 @@ func (l labelLeader) Catalog() (*catalog.Catalog, error) {
 
 func (l labelLeader) Relabel(work labels.Import, replace bool) (version uint64, tally labels.Tally, _ error) {
 	m, err := l.machine()
+	if err == nil {
+		err = l.store.announceFacts(work)
+	}
 	if err != nil {
 		return 0, tally, err
 	}
 	version, tally, err = l.store.tier.Relabel(coldGroup{m, m.recovery}, m.engine.Editor(), l.store.host.Scheduler, work, replace)
-	_, _ = m.keepTables() // An import does not need control, and a chore repeats this.
+	_, _ = m.keepTables() // This step does not need control, since a chore repeats this.
 	return version, tally, err
 }

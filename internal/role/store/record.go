@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
@@ -25,10 +27,20 @@ func (m *machine) keepTables() (more bool, _ error) {
 		return false, nil
 	}
 	tables := cluster.Tables{Labels: catalog.TableOf(c, false).LabelVersion, Exchanges: catalog.TableOf(c, true).LabelVersion}
+	tables.Facts = tables.Exchanges > 0 || catalog.LabelsOf(c).Facts
 	if err := m.markLostTables(); err != nil || view.Record.Tables.With(tables) == view.Record.Tables {
 		return false, err
 	}
 	return false, m.store.agent.RecordTables(tables)
+}
+
+// announceFacts tells control before the cluster's first facts or exchanges. Until then, energy can do without their group.
+func (s *Store) announceFacts(work labels.Import) error {
+	hasFacts := work.Exchanges || slices.ContainsFunc(work.Batches, func(batch *labels.File) bool { return len(batch.Facts) > 0 })
+	if !hasFacts || s.agent.View().Record.Tables.Facts {
+		return nil
+	}
+	return s.agent.RecordTables(cluster.Tables{Facts: true})
 }
 
 // markLostTables commits that the group lacks a table, as after it was rebuilt or its disks went back. Control hears only of committed

@@ -394,6 +394,45 @@ func TestExchangesAndFactsOutliveSweepsAndRestores(t *testing.T) {
 	}, withBilledKind)
 }
 
+func TestEnergyNeedsTheFirstGroupOnlyOnceThereAreFacts(t *testing.T) {
+	inSaver(t, time.Hour, func(source *saver) {
+		source.backUp(0)
+		s, _ := source.restored(source.buckets[backupURL], func(target *saver) {
+			for _, h := range target.hosts[:3] {
+				h.Roles = []cluster.Role{cluster.Control, cluster.Router}
+				target.addHost("", cluster.Store)
+				target.addHost("", cluster.Store)
+			}
+		})
+		b, via := newBilling(s), s.hosts[0]
+		b.report(0)
+		b.report(0)
+		billsWithoutFirstGroup := func() (bills int) {
+			members := via.node.Agent.View().Groups[labels.Group].Members[:2]
+			for _, h := range s.hosts {
+				if slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Node == h.Name }) {
+					h.process.Pause()
+					defer h.process.Resume()
+				}
+			}
+			s.Sleep(10 * time.Second)
+			for _, c := range b.customers {
+				ask := querytest.EnergyQuery{Field: billedField}
+				ask.Meters, ask.From, ask.To, ask.Timeout = []string{c.id}, c.readings[0].time, c.readings[1].time, 2*time.Second
+				s.run("billing", func(h *host) error {
+					rows, _ := byMeter(h.reader.Run(context.Background(), ask.Planned())) // The meter's own group may be away too.
+					bills += len(rows)
+					return nil
+				})
+			}
+			return bills
+		}
+		s.require(billsWithoutFirstGroup() > 0, "no meter is billed")
+		b.relabel(1)
+		s.require(billsWithoutFirstGroup() == 0, "a meter is billed without its facts")
+	}, withBilledKind)
+}
+
 func TestRebuiltGroupsKeepTheExchangesOrSaySo(t *testing.T) {
 	for _, manifests := range []bool{true, false} {
 		inSaver(t, time.Hour, func(source *saver) {

@@ -49,6 +49,7 @@ func (c *Cluster) importTable(batch *labels.Batch, exchanges bool) {
 	var file bytes.Buffer
 	must(work.Write(&file))
 	c.labelFiles = append(c.labelFiles, open(file.Bytes()))
+	c.Current.Record.Tables.Facts = c.lastTable(true).Number > 0 || len(c.lastTable(false).Facts) > 0
 	c.Stores.OpenLabels = func(v labels.Version) (*labels.File, error) { return c.labelFiles[must(strconv.Atoi(v.Object))-1], nil }
 }
 
