@@ -190,8 +190,20 @@ func (c *checker) outages(failed []record.Call) (long []outage) {
 }
 
 // sameOutage reports whether a failed call continues the outage of the one before. An accepted loss ends one, since
-// health is rightly ok from then on, however soon the next fault comes.
+// health is rightly ok from then on, however soon the next fault comes. So does a restart of the router, which then
+// has to see the failure anew.
 func (c *checker) sameOutage(before, next record.Call) bool {
-	return next.End-before.End <= outageGap &&
-		!slices.ContainsFunc(c.Losses, func(l record.Loss) bool { return before.Start < l.End && l.End <= next.Start })
+	accepted := func(l record.Loss) bool { return before.Start < l.End && l.End <= next.Start }
+	return next.End-before.End <= outageGap && !slices.ContainsFunc(c.Losses, accepted) && !c.restartedBetween(before, next)
+}
+
+// restartedBetween reports whether a fault had the router of two calls down between them, as a write with no answer shows.
+func (c *checker) restartedBetween(before, next record.Call) bool {
+	ended := func(f record.Fault) bool {
+		return f.Start < next.End && before.End < f.End && slices.Contains(f.Ended, next.URL)
+	}
+	unanswered := func(w record.Write) bool {
+		return w.URL == next.URL && w.Status == 0 && !w.CutOff && before.End < w.Start && w.End < next.Start
+	}
+	return slices.ContainsFunc(c.Faults, ended) && slices.ContainsFunc(c.Writes, unanswered)
 }
