@@ -3,7 +3,8 @@
 
 With TRIGGER=0 the gas is in MJ.
 """
-from rig import DIR, S, TRIGGER, Cluster, run
+from rig import TRIGGER, run
+from _files import import_files
 
 HEAD, UNIT = "TYPE,DATE,START TIME,END TIME,USAGE,UNITS\n", "therms" if TRIGGER else "MJ"
 FILES = {
@@ -15,17 +16,9 @@ OTHER = {1.04, 2.08}
 
 
 def case() -> tuple[bool, str]:
-    c = Cluster(flags="--hot-retention 7100d --cold-retention 7200d")
-    for name, text in FILES.items():
-        with open(f"{DIR}/{name}", "w", encoding="utf-8") as f:
-            f.write(text)
-    code, out = c.cli(["import", *(f"{DIR}/{name}" for name in FILES), *FLAGS])
-    count, _, answer = c.read(from_=1767225600 * S)
-    assert count is not None, answer
-    got = {r["time"] // S: r["load"] for r in answer["rows"]}
-    said = out.replace(DIR + "/", "")[-300:]
+    code, got, said = import_files(FILES, FLAGS)
     mixed = sorted(v for v in got.values() if v in OTHER)
-    return code == 1 and UNIT in out and not mixed, f"exit {code}, and {mixed} in the other unit are stored beside the first; it said: {said}"
+    return code == 1 and UNIT in said and not mixed, f"exit {code}, and {mixed} in the other unit are stored beside the first; it said: {said[-300:]}"
 
 
 run(case)

@@ -5,7 +5,8 @@ Each value here is its hour's number. With TRIGGER=0, it is an ordinary day.
 """
 from datetime import datetime
 
-from rig import DIR, S, TRIGGER, Cluster, run
+from rig import TRIGGER, run
+from _files import import_files
 
 DAY, HOURS = (25, 25) if TRIGGER else (24, 24)
 FILES = {"curva.csv": "CUPS;Fecha;Hora;Consumo_kWh\n" + "".join(f"ES00000001XX;{DAY}/10/2026;{h};{h},0\n" for h in range(1, HOURS + 1))}
@@ -14,18 +15,10 @@ MIDNIGHT = int(datetime.fromisoformat(f"2026-10-{DAY}T00:00+02:00").timestamp())
 
 
 def case() -> tuple[bool, str]:
-    c = Cluster(flags="--hot-retention 7100d --cold-retention 7200d")
-    for name, text in FILES.items():
-        with open(f"{DIR}/{name}", "w", encoding="utf-8") as f:
-            f.write(text)
-    code, out = c.cli(["import", *(f"{DIR}/{name}" for name in FILES), *FLAGS])
-    count, _, answer = c.read(from_=1767225600 * S)
-    assert count is not None, answer
-    got = {r["time"] // S: r["load"] for r in answer["rows"]}
-    said = out.replace(DIR + "/", "")[-300:]
+    code, got, said = import_files(FILES, FLAGS)
     wrong = [int(v) for t, v in got.items() if t != MIDNIGHT + 3600 * v]
     held = not wrong and len(got) == HOURS and code == 0
-    return held, f"exit {code}; {len(got)} of {HOURS} rows are stored, {len(wrong)} of them at a wrong time; it said: {said}"
+    return held, f"exit {code}; {len(got)} of {HOURS} rows are stored, {len(wrong)} of them at a wrong time; it said: {said[-300:]}"
 
 
 run(case)

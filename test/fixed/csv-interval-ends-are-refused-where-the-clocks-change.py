@@ -6,7 +6,8 @@ With TRIGGER=0, those two ends are written by the new clock.
 """
 from datetime import datetime
 
-from rig import DIR, S, TRIGGER, Cluster, run
+from rig import TRIGGER, run
+from _files import imports_exactly
 
 ROWS = [  # as written, and as meant
     ("29.03.2026 01:00", "2026-03-29T00:00Z"),
@@ -26,18 +27,4 @@ FILES = {"ends.csv": "Interval end;load\n" + "".join(f"{written};{i}\n" for i, (
 FLAGS = ["--meter", "a", "--tz", "Europe/Vienna", "--column", "time=Interval end"]
 WANT = {int(datetime.fromisoformat(meant).timestamp()): i for i, (_, meant) in enumerate(ROWS, 1)}
 
-
-def case() -> tuple[bool, str]:
-    c = Cluster(flags="--hot-retention 7100d --cold-retention 7200d")
-    for name, text in FILES.items():
-        with open(f"{DIR}/{name}", "w", encoding="utf-8") as f:
-            f.write(text)
-    code, out = c.cli(["import", *(f"{DIR}/{name}" for name in FILES), *FLAGS])
-    count, _, answer = c.read(from_=1767225600 * S)
-    assert count is not None, answer
-    got = {r["time"] // S: r["load"] for r in answer["rows"]}
-    said = out.replace(DIR + "/", "")[-300:]
-    return code == 0 and got == WANT, f"exit {code}, with {len(got.items() & WANT.items())} of {len(WANT)} readings; it said: {said}"
-
-
-run(case)
+run(lambda: imports_exactly(FILES, FLAGS, WANT))

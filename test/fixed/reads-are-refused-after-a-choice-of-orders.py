@@ -4,18 +4,14 @@
 Within 45 s reads should be answered. With TRIGGER=0 there is no correction.
 """
 from rig import *
-from _recovery import asked, recover_without
+from _recovery import asked, leave_first_store, recover_without, with_spare_router
 
 DAY = 86400 * S
 
 
 def case() -> tuple[bool, str]:
-    c = Cluster(routers=2, start=False)
-    s1, s2, s3 = c.stores
-    old_router, new_router = c.routers
-    for n in [c.cold, s1, s2, s3, old_router]:
-        n.start()
-    c.form()
+    c = with_spare_router()
+    s1 = c.stores[0]
     at = (now() - 40 * DAY) // DAY * DAY
     assert c.cli("import -", stdin=f"r,meter=a00 voltage=1 {at}\n")[0] == 0
     c.load(2)
@@ -26,12 +22,7 @@ def case() -> tuple[bool, str]:
         code, out = c.cli("import --replace --yes -", stdin=f"r,meter=a00 voltage=2 {at}\n")
         assert code == 0, out
     time.sleep(5)
-    for n in [s2, s3, old_router]:
-        n.kill()
-    s1.start()
-    new_router.start()
-    c.r = new_router
-    time.sleep(5)
+    leave_first_store(c)
     recovered, out = recover_without(c, "s2,s3", orders="drop")
     assert recovered and asked(out) == TRIGGER, out
     answered = soon(lambda: "rows" in c.read(prefix="a00")[2], 45)

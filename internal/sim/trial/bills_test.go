@@ -15,7 +15,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
@@ -436,34 +435,10 @@ func TestEnergyNeedsTheFirstGroupOnlyOnceThereAreFacts(t *testing.T) {
 func TestRebuiltGroupsKeepTheExchangesOrSaySo(t *testing.T) {
 	for _, manifests := range []bool{true, false} {
 		inSaver(t, time.Hour, func(source *saver) {
-			// Only a restore makes a saver whose control and stores are apart.
-			source.backUp(0)
-			s, _ := source.restored(source.buckets[backupURL], func(target *saver) {
-				for _, h := range target.hosts[:3] {
-					h.Roles = []cluster.Role{cluster.Control, cluster.Router}
-					target.addHost("", cluster.Store)
-				}
-			})
+			s := source.restoredApart()
 			b := settledBilling(s)
 			b.misdeclare() // The exchanges are then the later of the two files.
-			for _, h := range s.with(cluster.Store) {
-				h.machine.CutPower()
-				h.machine.Disk.Wipe()
-			}
-			s.Sleep(20 * time.Second) // Uploads may still be on their way.
-			for _, name := range named(s.cold, "/1/manifest") {
-				if !manifests {
-					s.must(s.cold.Delete(name))
-				}
-			}
-			s.run("recovering", func(h *host) error {
-				var all []timeline.GroupID
-				for _, g := range h.node.Agent.View().Groups[labels.Group:] {
-					all = append(all, g.ID)
-				}
-				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: all, Stopped: true})
-				return err
-			})
+			s.rebuildWipedGroups(manifests)
 			if s.Sleep(time.Minute); !manifests {
 				s.run("missing the exchanges", func(h *host) error {
 					found, err := b.listExchanges(h)

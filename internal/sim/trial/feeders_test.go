@@ -285,39 +285,51 @@ func TestARestoredGroupWithNoDiskAndNoManifestKeepsItsLabelsOrSaysSo(t *testing.
 	}
 }
 
+// restoredApart returns a saver whose control and stores are apart, which only a restore makes.
+func (s *saver) restoredApart() *saver {
+	s.backUp(0)
+	apart, _ := s.restored(s.buckets[backupURL], func(target *saver) {
+		for _, h := range target.hosts[:3] {
+			h.Roles = []cluster.Role{cluster.Control, cluster.Router}
+			target.addHost("", cluster.Store)
+		}
+	})
+	return apart
+}
+
+// rebuildWipedGroups wipes every store, and recovers all groups, with or without the first one's manifests.
+func (s *saver) rebuildWipedGroups(keepManifests bool) {
+	for _, h := range s.with(cluster.Store) {
+		h.machine.CutPower()
+		h.machine.Disk.Wipe()
+	}
+	s.Sleep(20 * time.Second) // Uploads may still be on their way.
+	for _, name := range named(s.cold, "/1/manifest") {
+		if !keepManifests {
+			s.must(s.cold.Delete(name))
+		}
+	}
+	s.run("recovering", func(h *host) error {
+		var all []timeline.GroupID
+		for _, g := range h.node.Agent.View().Groups[labels.Group:] {
+			all = append(all, g.ID)
+		}
+		_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: all, Stopped: true})
+		return err
+	})
+}
+
 func TestAGroupWithNoDiskAndNoManifestDeclaresItsLabelsLostIfItHadAny(t *testing.T) {
 	for _, labelled := range []bool{true, false} {
 		inSaver(t, time.Minute, func(source *saver) {
-			// Only a restore makes a saver whose control and stores are apart. Its source has no labels.
-			source.backUp(0)
-			s, _ := source.restored(source.buckets[backupURL], func(target *saver) {
-				for _, h := range target.hosts[:3] {
-					h.Roles = []cluster.Role{cluster.Control, cluster.Router}
-					target.addHost("", cluster.Store)
-				}
-			})
+			s := source.restoredApart() // Its source has no labels.
 			g := newGrid(s)
 			g.report()
 			if labelled {
 				g.relabel()
 			}
 			s.Sleep(20 * time.Second)
-			for _, h := range s.with(cluster.Store) {
-				h.machine.CutPower()
-				h.machine.Disk.Wipe()
-			}
-			s.Sleep(20 * time.Second) // Uploads may still be on their way.
-			for _, name := range named(s.cold, "/1/manifest") {
-				s.must(s.cold.Delete(name))
-			}
-			s.run("recovering", func(h *host) error {
-				var all []timeline.GroupID
-				for _, g := range h.node.Agent.View().Groups[labels.Group:] {
-					all = append(all, g.ID)
-				}
-				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: all, Stopped: true})
-				return err
-			})
+			s.rebuildWipedGroups(false)
 			s.Sleep(time.Minute)
 			expect := func(lost bool, rows int) {
 				s.run("checking the labels", func(h *host) error {

@@ -4,47 +4,10 @@ it is not believed. Once they are taken the token must be refused, before the ot
 
 TRIGGER=0 stops that store after the order, so `recover` asks nothing.
 """
-import http.client, json, os, shutil, ssl, subprocess, time, urllib.parse
-from rig import BIN, TRIGGER, Cluster, Node, run, soon
+import subprocess, time
+from rig import BIN, TRIGGER, run, soon
+from _guards import Secure
 from _recovery import asked, calm, recover_without
-
-
-class Secure(Cluster):
-    """A cluster whose processes all have --credentials, each host with its own roles."""
-
-    def __init__(self) -> None:
-        super().__init__(start=False)
-        secrets, self.cold_url = self.dir + "/secrets", self.cold_url.replace("http:", "https:")
-        for n in [self.cold] + self.nodes:
-            subprocess.run([BIN, "credentials", "--out", secrets, "--roles", n.roles or "cold-store", n.ip], check=True, capture_output=True)
-            shutil.copytree(f"{secrets}/hosts/{n.ip}", n.dir + ".credentials")
-            n.url = n.url.replace("http:", "https:")
-        self.tls, self.admin = ssl.create_default_context(cafile=secrets + "/ca.crt"), open(secrets + "/admin.token").read().strip()
-        os.environ.update(dict(line.strip().split("=") for line in open(secrets + "/cold.env")), WATTSHED_CA=secrets + "/ca.crt", WATTSHED_TOKEN=self.admin)
-        for n in [self.cold] + self.nodes:
-            self.up(n)
-        self.form()
-
-    def up(self, n: Node) -> None:
-        n.start("--credentials", n.dir + ".credentials")
-
-    def ask(self, path: str, body: str | None = None, token: str = "") -> tuple[int, dict]:
-        conn = http.client.HTTPSConnection(self.r.ip, 8086, context=self.tls, timeout=30)
-        try:
-            conn.request("GET" if body is None else "POST", path, body, {"Authorization": "Token " + (token or self.admin)})
-            answer = conn.getresponse()
-            code, text = answer.status, answer.read()
-        except (OSError, http.client.HTTPException) as e:
-            return 0, {"message": repr(e)}
-        finally:
-            conn.close()
-        return code, json.loads(text) if text.startswith(b"{") else {"message": text.decode(errors="replace")}
-
-    def get(self, path: str, via: Node | None = None, **params: object) -> tuple[int, dict]:
-        return self.ask(path + "?" + urllib.parse.urlencode({"precision": "ns", **{k.rstrip("_"): v for k, v in params.items()}}))
-
-    def send(self, lines: str, via: Node | None = None) -> tuple[int, dict]:
-        return self.ask("/api/v2/write", lines)
 
 
 def case() -> tuple[bool, str]:

@@ -4,17 +4,13 @@
 TRIGGER=0 stops that store after the order, so `recover` asks nothing.
 """
 import time
-from rig import TRIGGER, Cluster, now, run, say
-from _recovery import asked, calm, problems, recover_without
+from rig import TRIGGER, now, run, say
+from _recovery import asked, calm, leave_first_store, problems, recover_without, with_spare_router
 
 
 def case() -> tuple[bool, str]:
-    c = Cluster(routers=2, start=False)
-    s1, s2, s3 = c.stores
-    old_router, new_router = c.routers
-    for n in [c.cold, s1, s2, s3, old_router]:
-        n.start()
-    c.form()
+    c = with_spare_router()
+    s1 = c.stores[0]
     c.load(2)
 
     if TRIGGER:
@@ -30,16 +26,11 @@ def case() -> tuple[bool, str]:
     if not TRIGGER:
         s1.kill()
 
-    for n in [s2, s3, old_router]:
-        n.kill()
-    s1.start()
-    new_router.start()
-    c.r = new_router
-    time.sleep(5)
+    lost = leave_first_store(c)
     recovered, out = recover_without(c, "s2,s3")
     assert recovered and asked(out) == TRIGGER, out
     time.sleep(5)
-    for n in [s2, s3, old_router]:
+    for n in lost:
         n.start()
     calm(c, 90)
 

@@ -4,19 +4,15 @@
 TRIGGER=0 stops that store after the order, so `recover` asks nothing.
 """
 import time
-from rig import TRIGGER, Cluster, run
-from _recovery import asked, calm, recover_without
+from rig import TRIGGER, run
+from _recovery import asked, calm, leave_first_store, recover_without, with_spare_router
 
 METERS = [f"{a}{i:02}" for a in "abcdefghij" for i in range(3)]
 
 
 def case() -> tuple[bool, str]:
-    c = Cluster(routers=2, start=False, meters=METERS)
-    s1, s2, s3 = c.stores
-    old_router, new_router = c.routers
-    for n in [c.cold, s1, s2, s3, old_router]:
-        n.start()
-    c.form("--late-window 4s --hot-retention 30s --cold-bucket 2s --cold-retention 2h")
+    c = with_spare_router("--late-window 4s --hot-retention 30s --cold-bucket 2s --cold-retention 2h", meters=METERS)
+    s1 = c.stores[0]
     c.load(2)
 
     if TRIGGER:
@@ -30,17 +26,12 @@ def case() -> tuple[bool, str]:
     c.load(36)
     assert not any("end" in row for row in c.read()[2]["rows"])
 
-    for n in [s2, s3, old_router]:
-        n.kill()
-    s1.start()
-    new_router.start()
-    c.r = new_router
-    time.sleep(5)
+    lost = leave_first_store(c)
     recovered, out = recover_without(c, "s2,s3")
     assert recovered and asked(out) == TRIGGER, out
     c.cli("accept-clocks")
     time.sleep(5)
-    for n in [s2, s3, old_router]:
+    for n in lost:
         n.start()
     calm(c, 90)
     time.sleep(10)

@@ -4,45 +4,21 @@
 TRIGGER=0 stops that store after the order, so `recover` asks nothing.
 """
 import time
-from rig import TRIGGER, Cluster, now, run, say
-from _recovery import asked, calm, problems, recover_without
+from rig import TRIGGER, now, run, say
+from _recovery import asked, calm, erase_a_meter, leave_first_store, problems, recover_without, with_spare_router
 
 
 def case() -> tuple[bool, str]:
-    c = Cluster(routers=2, start=False)
-    s1, s2, s3 = c.stores
-    old_router, new_router = c.routers
-    for n in [c.cold, s1, s2, s3, old_router]:
-        n.start()
-    c.form()
-    c.load(4)
-    time.sleep(2)
-    before = c.read(prefix="a00")[0]
-    assert before, "a00 has no readings"
-
-    if TRIGGER:
-        s1.kill()
-        time.sleep(2)
-    code, out = c.cli("delete --meter a00 --yes")
-    assert code == 0, out
-    assert c.read(prefix="a00")[0] == 0
-    time.sleep(5)
-    if not TRIGGER:
-        s1.kill()
-
-    for n in [s2, s3, old_router]:
-        n.kill()
-    s1.start()
-    new_router.start()
-    c.r = new_router
-    time.sleep(5)
+    c = with_spare_router()
+    before = erase_a_meter(c, missed=TRIGGER)
+    lost = leave_first_store(c)
     recovered, out = recover_without(c, "s2,s3")
     say("recover:", out.splitlines()[:2])
     assert recovered and asked(out) == TRIGGER, out
     time.sleep(5)
     say("while s2 and s3 are away, a00 has", c.read(prefix="a00")[0], "readings in a complete answer")
 
-    for n in [s2, s3, old_router]:
+    for n in lost:
         n.start()
     calm(c, 90)
     count, code, answer = c.read(prefix="a00", to=now())
