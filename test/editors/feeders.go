@@ -120,7 +120,7 @@ func (c *checker) checkEnergy(read Read) {
 		got := map[int64]float64{}
 		for _, row := range read.Rows {
 			if row.Meter == meter {
-				if got[row.Time] += row.Energy; row.Estimated {
+				if got[row.Time] += row.Energy; row.Estimated && !read.LacksOutskirts {
 					c.fail("changed: the energy of %s from %s by %s is marked, in %v", meter, clock(row.Time), Fields[read.Asked.Field], read)
 				}
 			}

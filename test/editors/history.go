@@ -124,6 +124,8 @@ type Question struct {
 type Answer struct {
 	Rows                   []Row
 	From, To, RetainedFrom int64
+	// LacksOutskirts is set if it says that readings around its range could not be read. Only then may a row of energy be marked.
+	LacksOutskirts bool `json:",omitempty"`
 	// Retains, if set, says whether it may have a point from before RetainedFrom, and whether it must. Otherwise it may not.
 	Retains func(meter string, at int64) (may, must bool) `json:"-"`
 }

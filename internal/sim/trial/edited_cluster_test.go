@@ -135,6 +135,7 @@ func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 		}
 		if err == nil {
 			whole.Retains = c.retentionOf(answer, expired)
+			whole.LacksOutskirts = answer.Figures != nil && answer.Figures.LacksOutskirts
 		}
 		return whole, err
 	})

@@ -41,6 +41,9 @@ func (e eventHandler) Handle(ctx context.Context, record slog.Record) error {
 		}
 		e.site.noteElection(e.host, e.group, strings.Join(term, "/"))
 	}
+	if strings.HasPrefix(record.Message, "control's state is older") {
+		e.site.controlWasOld = true
+	}
 	if e.host.events++; e.site.onEvent != nil {
 		e.site.onEvent(e.host)
 	}

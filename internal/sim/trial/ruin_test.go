@@ -354,7 +354,11 @@ func (r *ruin) abandon() {
 func (r *ruin) recover(request cluster.RecoverRequest) (plan cluster.Recovery, err error) {
 	request.Stopped = true // The operator may be wrong, which only the cold store can show.
 	err = r.askRollCall(r.console, func() (err error) {
-		plan, err = r.console.node.Agent.Recover(request)
+		if r.controlWasOld { // Only then may control lack an order that the cold store records.
+			plan, err = r.recoverChoosing(r.console, request)
+		} else {
+			plan, err = r.console.node.Agent.Recover(request)
+		}
 		return err
 	})
 	return plan, err

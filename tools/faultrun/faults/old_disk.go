@@ -8,14 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
 )
 
 const (
-	// freezeTime lets every thread of a paused process come to rest.
-	freezeTime = 50 * time.Millisecond
 	// temptTime is how long an old disk is left at least with the peers that know no better. A node gives up asking others about
 	// its disk after 4 s, and an election then has to have its chance.
 	temptTime = 8 * time.Second
@@ -111,7 +111,8 @@ func (b *breaker) snapshot(p *local.Process) {
 	b.fault.Frozen = append(b.fault.Frozen, p.URL())
 	p.Pause()
 	defer p.Resume()
-	time.Sleep(freezeTime)
+	// A thread finishes its system call first, which on a busy disk can take long. The parent hears of the stop once all have.
+	_ = unix.Waitid(unix.P_PID, p.PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 	b.copyAside(p)
 }
 
