@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
@@ -51,7 +52,7 @@ func main() {
 	flag.BoolVar(&s.buildOnly, "build", false, "only build the programs")
 	flag.StringVar(&s.dir, "dir", "", "folder on a disk, under which the servers keep their data (default the temporary folder)")
 	flag.StringVar(&s.profiles, "profiles", "", "existing folder that gets each run's processor profile")
-	flag.StringVar(&s.only, "only", "", "make only one run: fleet or life")
+	flag.StringVar(&s.only, "only", "", "make only one run: fleet, life, or short, which has the windows of tools/scale/main.plan")
 	flag.BoolVar(&s.brief, "brief", false, "end each run after 90 s, before anything goes cold")
 	flag.Float64Var(&s.meterBytes, "meter-bytes", 350, "with -only life, the resident bytes for each meter that the first run would give")
 	flag.Parse()
@@ -70,8 +71,8 @@ func main() {
 // measure prints the table. It fails if a run broke a promise, missed a gate or left a stage out.
 func (s *setup) measure(ctx context.Context) (err error) {
 	var t table
-	if s.only != "" && s.only != "fleet" && s.only != "life" {
-		return fmt.Errorf("there is no run %q; choose fleet or life", s.only)
+	if !slices.Contains([]string{"", "fleet", "life", "short"}, s.only) {
+		return fmt.Errorf("there is no run %q; choose fleet, life or short", s.only)
 	}
 	if s.programs == "" {
 		if s.programs, err = os.MkdirTemp("", "steady-"); err != nil {
@@ -91,6 +92,9 @@ func (s *setup) measure(ctx context.Context) (err error) {
 	}
 	if err == nil {
 		t.life, err = s.run(ctx, s.lifeRun())
+	}
+	if err == nil && s.only == "short" {
+		t.life, err = s.run(ctx, s.shortRun())
 	}
 	if err != nil || s.buildOnly {
 		return err

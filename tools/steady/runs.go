@@ -84,6 +84,17 @@ func (s *setup) lifeRun() plan {
 	return p
 }
 
+// shortRun has three stores of tools/scale/main.plan, whose windows are short, at three times the speed. A file then holds few points of each meter.
+func (s *setup) shortRun() plan {
+	const speed, meters = 3, 1_300_000
+	p := s.planFor("short", 80*time.Second, 60*time.Second, "--partitions=200", "--late-window=1m", "--hot-retention=80s", "--cold-bucket=20s")
+	f := &p.config.Fleet
+	f.Meters, f.Interval, f.MaxDelay = meters, 5010*time.Millisecond, 40*time.Second
+	p.config.Warmup, p.config.Speed, p.config.QueryRate = bench.Window, speed, s.queryRate/10
+	p.edits = []plant.Edit{{File: "storage/hot/window/window.go", Old: "maxFlushPeriod = 45 * time.Second", New: "maxFlushPeriod = 15 * time.Second"}}
+	return p
+}
+
 // freeBytes returns what the servers' resident memory leaves for the page cache.
 func (s *setup) freeBytes() float64 {
 	return max(0, float64(len(s.cpus))*bytesPerCore-s.meterBytes*float64(s.fleet.Meters))
@@ -105,6 +116,8 @@ type result struct {
 	name string
 	// costs has each stage's nanoseconds a point, over all processes.
 	costs map[string]float64
+	// filed has the bytes a point of each kind of file.
+	filed map[string]float64
 	// rate is the points a second, and written and read are the disk's bytes a point, during the sample.
 	rate, written, read float64
 }
@@ -178,6 +191,10 @@ func (s *setup) drive(ctx context.Context, p plan, bed *testbed.Testbed) (*resul
 	r := &result{Report: report, name: p.name, costs: map[string]float64{}, rate: report.Rate, written: used.written / points, read: used.read / points}
 	for stage, nanoseconds := range used.byStage(max(1, p.config.Speed)) {
 		r.costs[stage] = nanoseconds / points
+	}
+	r.filed = map[string]float64{}
+	for kind, bytes := range used.filed {
+		r.filed[kind] = bytes / points
 	}
 	if s.profiles != "" {
 		err = used.save(filepath.Join(s.profiles, p.name+".pprof"))

@@ -24,6 +24,8 @@ type usage struct {
 	profile *profile.Profile
 	// The kernel counts these, in nanoseconds and bytes.
 	processor, written, read float64
+	// filed has the bytes of the new files of each kind.
+	filed map[string]float64
 }
 
 // sample profiles every process for a time.
@@ -35,6 +37,13 @@ func sample(ctx context.Context, bed *testbed.Testbed, length time.Duration) (us
 	}
 	profiles := make([]*profile.Profile, len(processes))
 	var fetching errgroup.Group
+	var filed map[string]float64
+	fetching.Go(func() error {
+		sampling, cancel := context.WithTimeout(ctx, length)
+		defer cancel()
+		filed = newFileBytes(sampling, bed)
+		return nil
+	})
 	for i, p := range processes {
 		fetching.Go(func() (err error) {
 			profiles[i], err = fetchProfile(ctx, p, length)
@@ -49,7 +58,7 @@ func sample(ctx context.Context, bed *testbed.Testbed, length time.Duration) (us
 		return usage{}, err
 	}
 	merged, err := profile.Merge(profiles)
-	return usage{merged, after.processor - before.processor, after.written - before.written, after.read - before.read}, err
+	return usage{merged, after.processor - before.processor, after.written - before.written, after.read - before.read, filed}, err
 }
 
 func fetchProfile(ctx context.Context, p *local.Process, length time.Duration) (*profile.Profile, error) {
