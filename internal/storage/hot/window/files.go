@@ -32,6 +32,8 @@ type Meters struct {
 	History string   `json:"history,omitempty"`
 	// Identity is that of the table that was saved, under which the log's sheets may carry its numbers.
 	Identity uint64 `json:"identity,omitempty"`
+	// Step is the table's UsualStep.
+	Step uint8 `json:"step,omitempty"`
 	// BlindBelow is the time below which the table may not know of a point.
 	BlindBelow int64 `json:"blind_below,omitempty"`
 }

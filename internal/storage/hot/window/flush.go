@@ -34,6 +34,7 @@ func (f *flush) write() (runs [][2]string, saved Meters, err error) {
 	f.job = f.cfg.Scheduler.Begin(admit.Flush, f.cfg.Limits.FlushPeriod/2-(f.cfg.Runtime.Elapsed()-f.began))
 	defer f.job.End()
 	saved = Meters{Identity: f.frozen.live().table.identity, BlindBelow: f.blindBelow}
+	f.window.readLocked(func() { saved.Step = f.frozen.live().table.UsualStep() })
 	if saved.History, err = f.create("history", f.writeHistory); err == nil {
 		err = f.formCohorts()
 	}

@@ -22,7 +22,7 @@ func (w *Window) load() {
 	if v.saved.History == "" {
 		return
 	}
-	loader := &meters.Loader{Table: meters.New(w.cfg.LateWindow)}
+	loader := &meters.Loader{Table: meters.New(w.cfg.LateWindow), Step: v.saved.Step}
 	loader.SaveMemory(w.cfg.Shared.scant(int64(v.saved.meters()) * usualMeterBytes))
 	if err := v.saved.read(loader); err != nil {
 		loader.Free()

@@ -2,6 +2,7 @@ package meters
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
@@ -16,8 +17,11 @@ const (
 
 	stepBits = 8
 	maxStep  = 1<<stepBits - 1
-	// firstStep is the step that a meter is taken to have until it shows its own: 19 s at the default late window.
-	firstStep = 16
+	// A new meter has the longest step, so its second point sets its own at once. With any guess, a whole fleet that reports less often
+	// would leave gaps until its steps had grown.
+	firstStep = maxStep
+	// A loaded meter has at least leastLoadedStep: 19 s at the default late window.
+	leastLoadedStep = 16
 	// maxSpan stands for any span that reaches beyond the late window.
 	maxSpan = 1<<10 - 1
 	maxGaps = 1<<(32-stepBits) - 1 - maxSpan
@@ -72,6 +76,21 @@ func (g *gaps) fill(slot int64) bool {
 	return empty
 }
 
+// openPanel marks the slots that are set in a panel's word, but for those after the anchor. The panel begins at first.
+func (g *gaps) openPanel(first int64, slots uint32) {
+	ages, newest := uint64(bits.Reverse32(slots)), g.anchor-(first+panelSlots-1)
+	if newest < 0 {
+		ages, newest = ages>>-newest, 0
+	}
+	word, bit := newest/64, newest%64
+	if word < gapWords {
+		g.empty[word] |= ages << bit
+	}
+	if word+1 < gapWords {
+		g.empty[word+1] |= ages >> (64 - bit)
+	}
+}
+
 // advance moves the anchor to a later slot.
 func (g *gaps) advance(anchor int64) {
 	low, middle, high := g.empty[0], g.empty[1], g.empty[2]
@@ -82,17 +101,17 @@ func (g *gaps) advance(anchor int64) {
 	g.empty, g.anchor = [gapWords]uint64{low << by, middle<<by | low>>(64-by), high<<by | middle>>(64-by)}, anchor
 }
 
-// hasHole reports whether more than so many slots in a row are empty, from one on.
+// hasHole reports whether more than so many slots in a row are empty, from one on. They must be fewer than 64.
 func (g *gaps) hasHole(from, slots int64) bool {
-	recent := gaps{anchor: g.anchor}
-	recent.open(from, g.anchor+1)
-	for word := range recent.empty {
-		recent.empty[word] &= g.empty[word]
+	count := uint(max(g.anchor+1-from, 0))
+	low, middle, high := g.empty[0]&(1<<count-1), g.empty[1]&(1<<(max(count, 64)-64)-1), g.empty[2]&(1<<(max(count, 128)-128)-1)
+	// Each round leaves the bits at which a longer run begins, and can double that length.
+	for length := uint(1); length <= uint(slots); {
+		by := min(length, uint(slots)+1-length) % 64
+		low, middle, high = low&(low>>by|middle<<(-by%64)), middle&(middle>>by|high<<(-by%64)), high&(high>>by)
+		length += by
 	}
-	for e := &recent.empty; slots > 0; slots-- {
-		*e = [gapWords]uint64{e[0] & (e[0]>>1 | e[1]<<63), e[1] & (e[1]>>1 | e[2]<<63), e[2] & (e[2] >> 1)}
-	}
-	return recent.empty != [gapWords]uint64{}
+	return low|middle|high != 0
 }
 
 // history holds the states of a table's meters.
@@ -108,6 +127,21 @@ type history struct {
 
 // SaveMemory sets whether the table is short of memory. It then forgets some gaps of a long outage, whose points are looked up.
 func (t *Table) SaveMemory(scant bool) { t.scant = scant }
+
+// UsualStep returns the step that nine in ten of the meters keep within, by a sample.
+func (t *Table) UsualStep() uint8 {
+	const sample = 256
+	var steps []uint8
+	for number := 0; number < t.Len(); number += t.Len()/sample + 1 {
+		if s := t.states.At(uint32(number)); s.past() > 0 {
+			steps = append(steps, uint8(s.pace))
+		}
+	}
+	if slices.Sort(steps); len(steps) == 0 {
+		return firstStep
+	}
+	return steps[len(steps)*9/10]
+}
 
 // tickScale returns the factor that turns a time into its tick, as the high half of their product.
 func tickScale(lateWindow int64) uint64 {
@@ -302,19 +336,19 @@ func (h *history) newGaps(number uint32) *gaps {
 }
 
 // hasGaps reports whether a meter has a record, or empty slots in a panel.
-func (h *history) hasGaps(number uint32) bool {
-	return h.states.At(number).past() > maxSpan || h.panels.has(number)
+func (h *history) hasGaps(open *openRing, number uint32) bool {
+	return h.states.At(number).past() > maxSpan || open.has(number)
 }
 
 // allGaps returns what is known of a meter's empty slots, wherever that is kept.
-func (h *history) allGaps(number uint32) (all gaps) {
+func (h *history) allGaps(open *openRing, number uint32) (all gaps) {
 	s := h.states.At(number)
 	if g := h.recordOf(s); g == nil {
 		h.beginGaps(&all, s)
-	} else if all = *g; h.panels.has(number) {
+	} else if all = *g; open.has(number) {
 		all.advance(max(all.anchor, h.tick(s.until-1)/ticksPerSlot))
 	}
-	h.panels.addTo(&all, number)
+	open.addTo(&all, number)
 	return all
 }
 

@@ -1,7 +1,6 @@
 package meters
 
 import (
-	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -122,29 +121,38 @@ func (r *ring) victim(at *listed, most int) (oldest *listed) {
 
 func (p *panels) release(l *listed) { l.place, p.free = 0, append(p.free, l.place) }
 
-// has reports whether any panel has an empty slot of a meter.
-func (p *panels) has(meter uint32) bool {
+// openRing is the panels that a ring has, for work on all its meters.
+type openRing struct {
+	count  int
+	firsts [panelRing]int64 // the slot at which each begins
+	panels [panelRing]*panel
+}
+
+// openRingOf returns those of a meter and its neighbours.
+func (p *panels) openRingOf(meter uint32) (o openRing) {
 	r := p.ringOf(meter)
 	for i := 0; r != nil && i < len(r); i++ {
-		if r[i].place != 0 && p.all.At(r[i].place - 1)[meter%panelMeters] != 0 {
-			return true
+		if r[i].place != 0 {
+			o.firsts[o.count], o.panels[o.count] = r[i].number*panelSlots, p.all.At(r[i].place-1)
+			o.count++
 		}
 	}
-	return false
+	return o
+}
+
+// has reports whether any panel has an empty slot of a meter.
+func (o *openRing) has(meter uint32) bool {
+	var slots uint32
+	for _, p := range o.panels[:o.count] {
+		slots |= p[meter%panelMeters]
+	}
+	return slots != 0
 }
 
 // addTo marks a meter's empty slots in a record too, as far as that reaches.
-func (p *panels) addTo(g *gaps, meter uint32) {
-	r := p.ringOf(meter)
-	for i := 0; r != nil && i < len(r); i++ {
-		if r[i].place == 0 {
-			continue
-		}
-		first := r[i].number * panelSlots
-		for word := uint64(p.all.At(r[i].place - 1)[meter%panelMeters]); word != 0; word &= word + word&-word {
-			from := first + int64(bits.TrailingZeros64(word))
-			g.open(from, min(first+int64(bits.TrailingZeros64(word+word&-word)), g.anchor+1))
-		}
+func (o *openRing) addTo(g *gaps, meter uint32) {
+	for i, p := range o.panels[:o.count] {
+		g.openPanel(o.firsts[i], p[meter%panelMeters])
 	}
 }
 
@@ -162,8 +170,9 @@ func (t *Table) ClosePanels(from, count int, floor int64) (next int) {
 		if r == nil {
 			continue
 		}
+		open := p.openRingOf(uint32(at * panelMeters))
 		for meter := at * panelMeters; meter < min((at+1)*panelMeters, t.Len()); meter++ {
-			t.forgetIfFilled(uint32(meter), closed)
+			t.forgetIfFilled(&open, uint32(meter), closed)
 		}
 		for i := range r {
 			if own := &r[i]; own.place != 0 && (own.number < closed/panelSlots || *p.all.At(own.place - 1) == panel{}) {
@@ -181,18 +190,16 @@ func (t *Table) ClosePanels(from, count int, floor int64) (next int) {
 }
 
 // forgetIfFilled clears a meter's words in the panels, unless they show a point missing from some slot on.
-func (h *history) forgetIfFilled(meter uint32, from int64) {
-	p, s := &h.panels, h.states.At(meter)
-	if !p.has(meter) {
+func (h *history) forgetIfFilled(open *openRing, meter uint32, from int64) {
+	if !open.has(meter) {
 		return
 	}
+	s := h.states.At(meter)
 	g := gaps{anchor: h.tick(s.until-1) / ticksPerSlot}
-	if p.addTo(&g, meter); g.hasHole(from, s.usualSilence()) {
+	if open.addTo(&g, meter); g.hasHole(from, s.usualSilence()) {
 		return
 	}
-	for _, own := range p.ringOf(meter) {
-		if own.place != 0 {
-			p.all.At(own.place - 1)[meter%panelMeters] = 0
-		}
+	for _, p := range open.panels[:open.count] {
+		p[meter%panelMeters] = 0
 	}
 }

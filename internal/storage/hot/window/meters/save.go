@@ -57,24 +57,40 @@ func (v *View) WriteDictionary(list []uint32, first int, add func(page []byte) e
 func (t *Table) AppendHistory(page []byte, from, to int, until int64) []byte {
 	last := t.tick(until - 1)
 	page = binary.AppendUvarint(binary.AppendUvarint(page, t.scale), uint64(until))
-	for number := uint32(from); int(number) < to; {
-		s, alike, gapped := t.states.At(number), uint32(1), t.hasGaps(number)
-		newest, past := t.tick(s.until-1), s.past()
-		for ; !gapped && int(number+alike) < to; alike++ {
-			if other := t.states.At(number + alike); other.past() != past || t.tick(other.until-1) != newest || t.panels.has(number+alike) {
-				break
-			}
+	var held stretch
+	var open openRing
+	for number := uint32(from); int(number) < to; number++ {
+		if number%panelMeters == 0 || int(number) == from {
+			open = t.panels.openRingOf(number)
 		}
-		page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(alike-1)), uint64(max(last-newest, 0)))
-		if gapped {
-			g := t.allGaps(number)
-			page = appendEdges(binary.AppendVarint(binary.AppendUvarint(page, maxSpan+1), last/ticksPerSlot-g.anchor), g.empty)
+		s := t.states.At(number)
+		next := stretch{meters: 1, lag: max(last-t.tick(s.until-1), 0), past: s.past()}
+		if t.hasGaps(&open, number) {
+			g := t.allGaps(&open, number)
+			next.past = maxSpan + 1
+			page = appendEdges(binary.AppendVarint(next.appendTo(held.appendTo(page)), last/ticksPerSlot-g.anchor), g.empty)
+			held = stretch{}
+		} else if next.lag == held.lag && next.past == held.past {
+			held.meters++
 		} else {
-			page = binary.AppendUvarint(page, uint64(past))
+			page, held = held.appendTo(page), next
 		}
-		number += alike
 	}
-	return page
+	return held.appendTo(page)
+}
+
+// stretch is an entry of a history: some meters in a row that are alike.
+type stretch struct {
+	meters int
+	lag    int64 // the ticks from their newest point to the page's last
+	past   uint32
+}
+
+func (s stretch) appendTo(page []byte) []byte {
+	if s.meters == 0 {
+		return page
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(page, uint64(s.meters-1)), uint64(s.lag)), uint64(s.past))
 }
 
 // maxEdges is the most edges that are listed. More would take more room than the bits.
@@ -118,6 +134,9 @@ func readEdges(d *varint.Reader) (empty [gapWords]uint64) {
 // Loader fills an empty table from the pages of its dictionaries, and then of its history.
 type Loader struct {
 	*Table
+	// Step is the saved table's UsualStep, or 0. A history does not have each meter's own.
+	Step uint8
+
 	list     []uint32
 	restored int      // how many meters have their history
 	surplus  []uint32 // the meters that the index had no room to pile
@@ -223,7 +242,7 @@ func (l *Loader) History(page []byte) error {
 			break
 		}
 		end, _ := bits.Div64(uint64(newest+1), 0, l.scale) // at least the last time of that tick
-		s := state{until: int64(min(end, uint64(max(until-1, 0)))) + 1, pace: min(past, maxSpan)<<stepBits | firstStep}
+		s := state{until: int64(min(end, uint64(max(until-1, 0)))) + 1, pace: min(past, maxSpan)<<stepBits | uint32(max(l.Step, leastLoadedStep))}
 		if later := l.tick(s.until-1) - newest; past < maxSpan {
 			s.setPast(uint32(min(int64(past)+later, maxSpan)))
 		}

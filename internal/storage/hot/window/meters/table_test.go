@@ -2,6 +2,7 @@ package meters
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -178,7 +179,7 @@ func TestAHistorySavedAfterItsCheckpointHidesNoRepeat(t *testing.T) {
 
 func TestASteadyMeterHasNoGaps(t *testing.T) {
 	table := New(15 * time.Minute)
-	for number, interval := range []int64{1e6, 1e9, 5e9, 15e9} {
+	for number, interval := range []int64{1e6, 1e9, 5e9, 15e9, 60e9, 300e9} {
 		resolve(t, table, []string{fmt.Sprint(number)})
 		for i := range int64(1000) {
 			suspect(table, uint32(number), 19e17+i*interval+i%3*interval/20)
@@ -186,6 +187,49 @@ func TestASteadyMeterHasNoGaps(t *testing.T) {
 	}
 	if table.gaps.Len() > 0 {
 		t.Errorf("%d meters have gaps", table.gaps.Len())
+	}
+}
+
+func TestASlowFleetHasNoGapsAfterALoad(t *testing.T) {
+	table := New(15 * time.Minute)
+	resolve(t, table, []string{"m"})
+	suspect(table, 0, 19e17)
+	suspect(table, 0, 19e17+60e9)
+	dictionary, history := pagesOf(table, 19e17+61e9)
+	loader := &Loader{Table: New(15 * time.Minute), Step: table.UsualStep()}
+	if err := errors.Join(loader.Dictionary(dictionary[0]), loader.Dictionary(dictionary[1]), loader.History(history)); err != nil {
+		t.Fatal(err)
+	}
+	if suspect(loader.Table, 0, 19e17+120e9); loader.gaps.Len() > 0 {
+		t.Error("its next point leaves a gap")
+	}
+}
+
+func TestWordsOfGapsAgreeWithTheirSlots(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for range 20_000 {
+		g, empty := gaps{anchor: 1000}, map[int64]bool{}
+		for range random.IntN(8) {
+			first, slots := int64(23+random.IntN(11))*panelSlots-int64(random.IntN(2)*7), ^uint32(0)>>random.IntN(4)&^(1<<random.IntN(64))
+			g.openPanel(first, slots)
+			for i := range int64(panelSlots) {
+				empty[first+i] = empty[first+i] || slots>>i&1 != 0
+			}
+		}
+		from, silence := 780+random.Int64N(240), random.Int64N(64)
+		longest, length, filled := int64(0), int64(0), g
+		for slot := g.anchor - gapSlots + 1; slot <= g.anchor; slot++ {
+			if filled.fill(slot) != empty[slot] {
+				t.Fatalf("slot %d is wrong in %x", slot, g.empty)
+			}
+			if length++; !empty[slot] || slot < from {
+				length = 0
+			}
+			longest = max(longest, length)
+		}
+		if g.hasHole(from, silence) != (longest > silence) {
+			t.Fatalf("%x has %d empty slots in a row from %d on, and hasHole errs on %d", g.empty, longest, from, silence)
+		}
 	}
 }
 

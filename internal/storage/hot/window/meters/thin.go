@@ -70,7 +70,11 @@ func (t *Thinning) Take() error {
 func (t *Thinning) Finish(floor int64) (*Table, error) {
 	t.next.scant = t.old.scant
 	kept := uint32(0)
+	var open openRing
 	for number := range uint32(t.old.Len()) {
+		if number%panelMeters == 0 {
+			open = t.old.panels.openRingOf(number)
+		}
 		renumbered := kept
 		switch {
 		case int(number) < t.visited && t.kept[number/64]>>(number%64)&1 != 0:
@@ -86,8 +90,8 @@ func (t *Thinning) Finish(floor int64) (*Table, error) {
 		}
 		s := t.old.states.At(number)
 		*t.next.states.At(renumbered) = *s
-		if t.old.hasGaps(number) {
-			t.next.adoptGaps(renumbered, t.old.allGaps(number))
+		if t.old.hasGaps(&open, number) {
+			t.next.adoptGaps(renumbered, t.old.allGaps(&open, number))
 		}
 	}
 	t.next.MarkAllFiled()
