@@ -45,9 +45,16 @@ func (s *setup) fleetRun() plan {
 	return p
 }
 
+// flushesFaster shortens the longest time between flushes.
+func flushesFaster(speed int) plant.Edit {
+	const period = "maxFlushPeriod = 45 * time.Second"
+	return plant.Edit{File: "storage/hot/window/window.go", Old: period, New: fmt.Sprint(period, " / ", speed)}
+}
+
 // hoursAsMinutes shortens the spans that the formats and the levels of merging fix. Without that, a fast run would recode what a real one
 // copies, and would never reach the largest blocks. Its day has two hours, so a handover's cost for each meter counts twelve times over.
 var hoursAsMinutes = []plant.Edit{
+	flushesFaster(60),
 	{File: "storage/block/totals.go", Old: "int64(5 * time.Minute)", New: "int64(5 * time.Second)"},
 	{File: "storage/block/writer.go", Old: "int64(time.Hour)", New: "int64(time.Minute)"},
 	{File: "storage/column/packed.go", Old: "int64(10 * time.Minute)", New: "int64(10 * time.Second)"},
@@ -91,7 +98,7 @@ func (s *setup) shortRun() plan {
 	f := &p.config.Fleet
 	f.Meters, f.Interval, f.MaxDelay = meters, 5010*time.Millisecond, 40*time.Second
 	p.config.Warmup, p.config.Speed, p.config.QueryRate = bench.Window, speed, s.queryRate/10
-	p.edits = []plant.Edit{{File: "storage/hot/window/window.go", Old: "maxFlushPeriod = 45 * time.Second", New: "maxFlushPeriod = 15 * time.Second"}}
+	p.edits = []plant.Edit{flushesFaster(speed)}
 	return p
 }
 

@@ -21,11 +21,12 @@ func (e *Engine) Urgency() window.Urgency {
 		return window.Content
 	}
 	defer e.leave()
-	urgency := e.window.Urgency(e.shelf.Changed() || e.annexes.Changed())
+	cut := e.NextCut()
+	urgency := e.window.Urgency(e.shelf.Changed() || e.annexes.Changed(), cut)
 	switch {
 	case e.annexes.Crowded():
 		return Pressing
-	case urgency == window.Content && (e.annexes.Full() || e.window.AwaitsCut(e.NextCut())):
+	case urgency == window.Content && (e.annexes.Full() || e.window.AwaitsCut(cut)):
 		return Due
 	}
 	return urgency

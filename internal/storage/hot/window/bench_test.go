@@ -265,7 +265,7 @@ func (l *life) live(until time.Duration) {
 		if l.entry.Len() >= entryPoints {
 			l.send(&l.entry)
 			l.window.RaiseFloor(benchStart + int64((l.clock.elapsed - benchWindow).Truncate(30*time.Second)))
-			if l.window.Urgency(false) != Content {
+			if l.window.Urgency(false, 0) != Content {
 				l.checkpoint()
 			}
 		}

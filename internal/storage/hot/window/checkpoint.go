@@ -19,6 +19,8 @@ const (
 	crowding = 4
 	// Flushes come early, and yield to nothing, while the memtables take over nearlyFull of their room.
 	nearlyFull = 0.75
+	// Much of a flush costs by the meter, so it waits for worthPoints of each. Replaying those costs about as much as loading the table.
+	worthPoints = 2
 )
 
 // Urgency says how much a window wants a checkpoint.
@@ -34,21 +36,31 @@ const (
 )
 
 // Urgency returns how much the window wants a checkpoint now. more says whether the checkpoint would save anything besides
-// the window.
-func (w *Window) Urgency(more bool) Urgency {
+// the window, and cut is what it would give to Cut.
+func (w *Window) Urgency(more bool, cut int64) Urgency {
 	w.lock.RLock()
 	defer w.lock.RUnlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch now, live := w.cfg.Runtime.Elapsed(), w.current.live(); {
+	now, live, period := w.cfg.Runtime.Elapsed(), w.current.live(), w.cfg.Limits.FlushPeriod
+	if w.flushDue != 0 && now >= w.flushDue && cut <= w.cut.Load() && w.mayPassTurn(live) {
+		w.flushDue, w.putOff = w.flushDue+period, w.putOff+period
+	}
+	switch {
 	case w.flushDue == 0 && !more && !w.filesChanged && !w.upkeep.ready:
 		return Content
-	case w.flushDue == 0 || now >= w.filled+2*w.cfg.Limits.FlushPeriod || live.outgrown(2) || live.pressed(1, 0.25):
+	case w.flushDue == 0 || now >= w.filled+w.putOff+2*period || live.outgrown(2) || live.pressed(1, 0.25):
 		return Pressing
 	case now >= w.flushDue || live.outgrown(1) || live.pressed(nearlyFull, 0.5):
 		return Due
 	}
 	return Content
+}
+
+// mayPassTurn reports whether a flush would be mostly spent on the meters, and can wait for the next turn.
+func (w *Window) mayPassTurn(live *memtable) bool {
+	limits, meters := &w.cfg.Limits, live.table.Len()
+	return meters > limits.SmallTable && live.points < worthPoints*meters && w.putOff+2*limits.FlushPeriod <= limits.LongestPeriod
 }
 
 // noteFilled sets when the next flush is due, once the live memtable has its first point.
@@ -106,6 +118,7 @@ type Flush struct {
 	blindBelow int64
 	cutBelow   int64 // the frozen points below this are late
 	began      time.Duration
+	period     time.Duration // about how long its points took to come
 	state      State
 	asked      bool // the leader has been asked for its files
 	written    bool
@@ -129,7 +142,8 @@ func (w *Window) Freeze() *Flush {
 		c.state = State{
 			Floor: w.Floor(), Flushes: w.flushes, Cut: w.cut.Load(), AmendedBelow: w.amendedBelow.Load(), OverlapBelow: w.overlapBelow.Load(),
 		}
-		w.pending, w.flushDue, w.filesChanged = c, 0, false
+		c.period = w.cfg.Limits.FlushPeriod + w.putOff
+		w.pending, w.flushDue, w.putOff, w.filesChanged = c, 0, 0, false
 	})
 	return c
 }
@@ -190,7 +204,7 @@ func (f *flush) obtain(theirs func(time.Duration) (State, bool)) (added contents
 	var borrowed bool
 	if !f.asked {
 		f.asked = true
-		patience := f.cfg.Limits.FlushPeriod
+		patience := f.period
 		if f.cfg.Shared.short(1) {
 			patience /= 16 // The leader may be in no such hurry.
 		}

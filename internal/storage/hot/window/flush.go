@@ -31,7 +31,7 @@ type flush struct {
 // write writes the flush's files. It returns the names of each new run and its roster, and the files of the saved
 // table.
 func (f *flush) write() (runs [][2]string, saved Meters, err error) {
-	f.job = f.cfg.Scheduler.Begin(admit.Flush, f.cfg.Limits.FlushPeriod/2-(f.cfg.Runtime.Elapsed()-f.began))
+	f.job = f.cfg.Scheduler.Begin(admit.Flush, f.period/2-(f.cfg.Runtime.Elapsed()-f.began))
 	defer f.job.End()
 	saved = Meters{Identity: f.frozen.live().table.identity, BlindBelow: f.blindBelow}
 	f.window.readLocked(func() { saved.Step = f.frozen.live().table.UsualStep() })
@@ -118,7 +118,7 @@ func (f *flush) lateBelow() int64 {
 	}
 	times := slices.Sorted(slices.Values(m.times))
 	middle, high := times[len(times)/2], times[len(times)*9/10]
-	return middle - (high-middle)/2*3 - int64(f.cfg.Limits.FlushPeriod/16)
+	return middle - (high-middle)/2*3 - int64(f.period/16)
 }
 
 // create writes a sealed file, and returns its name.

@@ -79,7 +79,7 @@ func (l *learner) see(times []int64, values func(i int) *point.Sparse, meters in
 	}
 	l.unsampled = at - len(times)
 	if l.layout == nil || misfitting || l.idle {
-		learnt := l.sample.Learn(int64(cfg.LateWindow + layoutPeriods*cfg.Limits.FlushPeriod))
+		learnt := l.sample.Learn(int64(cfg.LateWindow + layoutPeriods*cfg.Limits.LongestPeriod))
 		if l.layout == nil || misfitting || learnt.Words < l.layout.Words || 2*l.sample.Misfits(learnt)+1 < l.sample.Misfits(l.layout) {
 			l.layout = learnt
 		}

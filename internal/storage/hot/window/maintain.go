@@ -25,7 +25,7 @@ func (w *Window) Maintain() (worked bool, err error) {
 	w.upkeep.ready = false // so the table stays
 	w.lock.Unlock()
 	floor := w.Floor()
-	if thinning == nil && floor-w.upkeep.swept < int64(w.cfg.Limits.FlushPeriod/2) {
+	if thinning == nil && floor-w.upkeep.swept < int64(w.cfg.Limits.LongestPeriod/2) {
 		return false, nil
 	}
 	v := w.acquire()

@@ -76,7 +76,7 @@ func (m *memtable) overlaps(from, to int64) bool {
 
 // frameFor returns the place of a frame for some points that suit a layout. It may not cover those that are far older than the newest.
 func (m *memtable) frameFor(l *word.Layout, oldest, newest, floor int64) int {
-	oldest = max(oldest, newest-int64(m.cfg.LateWindow+m.cfg.Limits.FlushPeriod))
+	oldest = max(oldest, newest-int64(m.cfg.LateWindow+m.cfg.Limits.LongestPeriod))
 	for i, f := range slices.Backward(m.frames) {
 		if f.Layout == l && f.Covers(oldest, newest) {
 			return i

@@ -101,7 +101,8 @@ type Group interface {
 
 // Limits holds the sizes that a window works by. None of them changes an outcome or an answer.
 type Limits struct {
-	FlushPeriod time.Duration
+	// A flush has a turn in every FlushPeriod. A large table with few points for each meter passes turns, for up to LongestPeriod.
+	FlushPeriod, LongestPeriod time.Duration
 	// A table with more meters than SmallTable keeps its newcomers in files of their own.
 	SmallTable int
 	// A memtable with more points than SmallFlush keeps its late points in runs of their own.
@@ -111,14 +112,17 @@ type Limits struct {
 }
 
 const (
-	flushesPerWindow = 20
+	flushesPerWindow, fewestFlushesPerWindow = 20, 3
 	// maxFlushPeriod bounds the log that a restart applies again.
 	maxFlushPeriod = 45 * time.Second
 )
 
 // DefaultLimits returns the Limits that suit a late window.
 func DefaultLimits(lateWindow time.Duration) Limits {
-	return Limits{FlushPeriod: min(lateWindow/flushesPerWindow, maxFlushPeriod), SmallTable: 1 << 16, SmallFlush: 1 << 16, StepRows: 1 << 12}
+	return Limits{
+		FlushPeriod: min(lateWindow/flushesPerWindow, maxFlushPeriod), LongestPeriod: min(lateWindow/fewestFlushesPerWindow, maxFlushPeriod),
+		SmallTable: 1 << 16, SmallFlush: 1 << 16, StepRows: 1 << 12,
+	}
 }
 
 // Config describes a Window.
@@ -164,6 +168,7 @@ type Window struct {
 	flushes      uint64
 	filled       time.Duration // when the live memtable took its first point
 	flushDue     time.Duration // when it is old enough; 0 while it is empty
+	putOff       time.Duration // the length of the turns that it has passed
 	filesChanged bool          // since the last Freeze
 }
 

@@ -65,14 +65,15 @@ func (t *Table) AppendHistory(page []byte, from, to int, until int64) []byte {
 		}
 		s := t.states.At(number)
 		next := stretch{meters: 1, lag: max(last-t.tick(s.until-1), 0), past: s.past()}
-		if t.hasGaps(&open, number) {
+		switch {
+		case t.hasGaps(&open, number):
 			g := t.allGaps(&open, number)
 			next.past = maxSpan + 1
 			page = appendEdges(binary.AppendVarint(next.appendTo(held.appendTo(page)), last/ticksPerSlot-g.anchor), g.empty)
 			held = stretch{}
-		} else if next.lag == held.lag && next.past == held.past {
+		case next.lag == held.lag && next.past == held.past:
 			held.meters++
-		} else {
+		default:
 			page, held = held.appendTo(page), next
 		}
 	}
