@@ -28,6 +28,7 @@ var sizes = map[string][]string{
 	"annex.pml":       {""},
 	"annex_edits.pml": {""},
 	"deposits.pml":    {""},
+	"moves.pml":       {""},
 	"pledges.pml":     {"-DFOUNDERS=2 -DSTORES=4", "-DFOUNDERS=3 -DSTORES=4", "-DFOUNDERS=1 -DSTORES=3"},
 }
 

@@ -34,6 +34,8 @@ type Bequest struct {
 	Edits       Edits                            `json:",omitzero"`
 	Losses      map[timeline.GroupID][]KnownLoss `json:",omitempty"`
 	BucketNonce uint64                           `json:",omitempty"`
+	// MovedAt is that of the view's Record.
+	MovedAt uint64 `json:",omitempty"`
 	// Ordered is at least the revision of the last order that is no edit. It is 0 if a program of cluster format 4 left the bequest.
 	Ordered uint64 `json:",omitempty"`
 	// Horizon is the view's, or its last rebuilding of a group if that is later.
@@ -70,7 +72,7 @@ func (v *View) Unheard() (names []string) {
 // Bequeath returns the bequests of a node that gives up the view.
 func (v *View) Bequeath() []Bequest {
 	b := Bequest{Moment: v.Moment(), Settings: v.Settings, Tokens: v.Tokens, Revoked: v.Revoked, Edits: v.Edits, Losses: map[timeline.GroupID][]KnownLoss{}, BucketNonce: v.BucketNonce}
-	b.Ordered = 1
+	b.Ordered, b.MovedAt = 1, v.Record.MovedAt
 	for _, r := range v.Orders.Receipts {
 		b.Ordered = r.Revision
 	}

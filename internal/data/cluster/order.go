@@ -19,6 +19,10 @@ type Order struct {
 	Incarnation Incarnation `json:",omitempty"`
 	// VoidsLast is set if the order in the slot before never took effect.
 	VoidsLast bool `json:",omitempty"`
+	// Confirms is set if it did, and its sender may be waiting for this entry.
+	Confirms bool `json:",omitempty"`
+	// Grown is set if a control of one member has gained others.
+	Grown bool `json:",omitempty"`
 
 	Edit *Edit `json:",omitempty"`
 	// Settings has those that change, as in their JSON. BucketNonce and the former URL go with a new cold URL.
@@ -31,6 +35,8 @@ type Order struct {
 	Tables Tables           `json:",omitzero"`
 	// Seal is an operator's choice among the entries before it.
 	Seal *OrderChoice `json:",omitempty"`
+	// WentTo is set in an order that only a node shows, to the bucket in which its history went on.
+	WentTo string `json:",omitempty"`
 	// ShownAt is set in an order that only manifests show. It is the first revision that may have it.
 	ShownAt uint64 `json:"-"`
 	// Unknown is set in the stand-in for entries that the bucket has lost or damaged.
@@ -57,8 +63,11 @@ func (o *Order) Name() string { return fmt.Sprintf("%08x", uint32(o.ID)) }
 
 // Blank reports whether the order changes nothing.
 func (o *Order) Blank() bool {
-	return o.Edit == nil && len(o.Settings)+len(o.Tokens)+len(o.Hosts) == 0 && o.Tables == Tables{} && !o.Unknown
+	return o.Edit == nil && len(o.Settings)+len(o.Tokens)+len(o.Hosts) == 0 && o.Tables == Tables{} && !o.Unknown && o.WentTo == ""
 }
+
+// HoldsPlace reports whether a pending entry says nothing by itself, and so may stand for an order that waits for the bucket.
+func (o *Order) HoldsPlace() bool { return o.Blank() && !o.Confirms && !o.Grown }
 
 // VoidedBy reports whether one of the record's entries says that the order never took effect.
 func (o *Order) VoidedBy(entries []Order) bool {
@@ -112,6 +121,8 @@ func (o *Order) Describe() string {
 	add(o.Tables.Exchanges != 0, "expect version %d of the exchanges, and refuse older ones", o.Tables.Exchanges)
 	add(o.Tables.Facts, "expect facts or exchanges")
 	add(o.Seal != nil, "a recovery of control, by this cluster or a copy of it")
+	add(o.WentTo != "", "a move to %s, which is not carried out, though that bucket may have later cold data", o.WentTo)
+	add(o.Grown, "more members of control, which are to be started and named in --control unless they are lost")
 	add(o.Unknown, "orders up to number %d that the bucket has lost, which you have to repeat", o.Slot)
 	return strings.Join(parts, ", ")
 }

@@ -27,15 +27,17 @@ type Pledge struct {
 	Below    int64
 	Revision uint64
 	Fences   []Fence `json:",omitempty"`
-	// VouchedAt is set if only its peers have proved that the store has forgotten no fence. It is the revision that named those peers.
+	// VouchedAt is set if only its peers or its notes have proved that the store has forgotten no fence. It is the revision that named
+	// those peers, or the bucket of those notes.
 	VouchedAt uint64 `json:",omitempty"`
 }
 
-// Covers reports whether the pledge counts for a group. A pledge that only peers have proved stops
-// counting once the group's members change, since a member that has left may hold a deposit that
-// the store no longer honours.
-func (p *Pledge) Covers(g *Group) bool {
-	return p.VouchedAt == 0 || !slices.ContainsFunc(g.Members, func(m Member) bool { return m.Since > p.VouchedAt })
+// Covers reports whether the pledge counts for a group of a view. One with a VouchedAt stops counting once the group's members change,
+// since a member that has left may hold a deposit that the store no longer honours. It also stops once the cold store moves, since
+// later notes are in the new bucket.
+func (p *Pledge) Covers(v *View, g *Group) bool {
+	joinedSince := slices.ContainsFunc(g.Members, func(m Member) bool { return m.Since > p.VouchedAt })
+	return p.VouchedAt == 0 || !joinedSince && v.Record.MovedAt <= p.VouchedAt
 }
 
 // PledgeAnswer is a store's answer to a node that asks for its pledge. It has no Disk while the store may have forgotten a fence.
@@ -107,7 +109,7 @@ func (e *extension) add(v *View, g *Group, pledges map[string]Pledge) {
 	bound := int64(math.MaxInt64)
 	for _, m := range g.Staying() {
 		pledge := pledges[m.Node]
-		if pledge.Disk != m.Disk || !pledge.Covers(g) || pledge.Revision > v.Revision {
+		if pledge.Disk != m.Disk || !pledge.Covers(v, g) || pledge.Revision > v.Revision {
 			return
 		}
 		bound = min(bound, pledge.Below)

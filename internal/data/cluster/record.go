@@ -30,8 +30,14 @@ type Record struct {
 	Foreign bool `json:",omitempty"`
 	// Farewells are the moves of the cold store that a former bucket has yet to record.
 	Farewells []Farewell `json:",omitempty"`
-	Tables    Tables     `json:",omitzero"`
-	Dropped   []Dropped  `json:",omitempty"`
+	// MovedAt is the revision of the last move.
+	MovedAt uint64 `json:",omitempty"`
+	// Followed are the buckets that other histories have moved to, and whose entries a seal has dealt with.
+	Followed []string `json:",omitempty"`
+	// Missed are the orders that a lost history gave in any other bucket, as a node has brought them back. They await a choice.
+	Missed  []Order   `json:",omitempty"`
+	Tables  Tables    `json:",omitzero"`
+	Dropped []Dropped `json:",omitempty"`
 	// DroppedEdits are the numbers of the imports and replaces that an operator has dropped.
 	DroppedEdits []uint64 `json:",omitempty"`
 }
@@ -98,9 +104,10 @@ func (r *Record) RulesOut(p *Portrait, table uint64) bool {
 // Unsettled reports whether the record may have orders that control has neither taken nor dropped.
 func (r *Record) Unsettled() bool { return r.Unread || r.Foreign }
 
-// MayBeMissed reports whether a recovery could take a former bucket's record for the whole, and so miss all later orders.
+// MayBeMissed reports whether a disk could take a former bucket for the current one, and so miss all later orders and notes of fences.
 func (r *Record) MayBeMissed() bool {
-	return slices.ContainsFunc(r.Farewells, func(f Farewell) bool { return !f.Saved })
+	unsaved := slices.ContainsFunc(r.Farewells, func(f Farewell) bool { return !f.Saved })
+	return unsaved || slices.ContainsFunc(r.Pending, func(o Order) bool { return o.MovesFrom != "" })
 }
 
 // HasMarkedBucket reports whether the cluster has a bucket that may show its orders, in the record or in manifests.
@@ -136,6 +143,8 @@ type RecordRequest struct {
 	Nonce, Site  uint64
 	After        uint64
 	Put          *Order `json:",omitempty"`
+	// LeftAt is set if the entry is a Farewell, to its Revision.
+	LeftAt uint64 `json:",omitempty"`
 	// Group, if set, asks for that group's manifests instead, whose views are after the revision After.
 	Group timeline.GroupID `json:",omitempty"`
 }

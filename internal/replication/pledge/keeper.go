@@ -69,7 +69,6 @@ func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool, open
 	agent.Runtime.Go(k.followLoop)
 	agent.Runtime.Go(k.confirm)
 	agent.Runtime.Go(func() { k.notes.lookWhile(func() bool { return !k.confirmed.Load() && host.Mark().Boot != 1 }) })
-	agent.Runtime.Go(k.notes.markDepartures)
 	agent.Runtime.Go(k.depositLoop)
 	agent.Runtime.Go(k.saveVaultLoop)
 	return k, nil

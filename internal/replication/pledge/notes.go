@@ -1,7 +1,6 @@
 package pledge
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -21,6 +20,10 @@ import (
 // the view from which control asked, and the next revision has the scheme if any ever does. So a store whose view is past all its notes has
 // forgotten nothing that matters. The price is that a range cannot leave a group without a majority while the cold store is away too.
 //
+// An old disk may name a bucket that the cluster has left. So after a move no fence stands alone until that bucket has a note of the
+// departure, or every node has saved the move. In the second case a peer's pledge shows the move, and the old disk's look does not count.
+// model/moves.pml checks this.
+//
 // Other fences are noted as well, but no one waits for that. It lets most stores that all come back on old disks find that out.
 
 const (
@@ -29,16 +32,19 @@ const (
 	// noteTimeout leaves time for the answer within control's wait for a fence.
 	noteTimeout = time.Second
 	lookPause   = time.Second
-	// A bucket that the cluster has left may be gone for good.
-	departureTries, departurePause = 12, 5 * time.Second
 )
 
 type notes struct {
 	openBucket func(url string) (bucket.Bucket, error)
 	agent      *member.Agent
 	latest     bucket.Latest
-	// lapseAt is the revision from which all of the store's notes have lapsed, or 0 until it has looked.
-	lapseAt atomic.Uint64
+	found      atomic.Pointer[finding] // nil until the store has looked
+}
+
+// A finding is the revision from which all that one bucket has noted for the store has lapsed.
+type finding struct {
+	url     string
+	lapseAt uint64
 }
 
 func (n *notes) folder(view *cluster.View) string {
@@ -61,15 +67,7 @@ func (n *notes) add(req *cluster.FenceRequest) bool {
 	}
 	noted, done := new(atomic.Bool), rt.NewSignal()
 	rt.Go(func() {
-		var b bucket.Bucket
-		err := sched.Parallel(rt, 2, 2, func(which int) (err error) {
-			if which == 0 {
-				b, err = n.put(view, req.Revision)
-			} else if req.AwaitNote {
-				err = n.putInFormer(view, req.Revision)
-			}
-			return err
-		})
+		b, err := n.put(view, req.Revision)
 		noted.Store(err == nil)
 		if done.Notify(); err == nil {
 			n.dropBelow(b, view, req.Revision)
@@ -87,34 +85,6 @@ func (n *notes) put(view *cluster.View, revision uint64) (bucket.Bucket, error) 
 		err = b.Put(n.folder(view)+strconv.FormatUint(revision, 10), strings.NewReader(""), 0)
 	}
 	return b, err
-}
-
-// putInFormer notes a fence where a disk from before the cluster's last move would look. A bucket that is silent may answer that disk
-// later, so only one that is no longer the cluster's needs no note.
-func (n *notes) putInFormer(view *cluster.View, revision uint64) error {
-	if view.FormerColdURL == "" {
-		return nil
-	}
-	before := *view
-	before.Settings.ColdURL, before.BucketNonce = view.FormerColdURL, 0
-	if _, err := n.put(&before, revision); !errors.Is(err, objstore.ErrWrongBucket) {
-		return err
-	}
-	return nil
-}
-
-// markDepartures leaves a note in each bucket that the cluster moves away from, for a disk that is older than the next move too.
-func (n *notes) markDepartures() {
-	for view := n.agent.Await(sched.Forever, (*cluster.View).Formed); ; {
-		before := view
-		view = n.agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Settings.ColdURL != before.Settings.ColdURL })
-		for try := 0; try < departureTries && before.FenceNotes(n.agent.Site()) != ""; try++ {
-			if _, err := n.put(before, view.Revision-1); err == nil {
-				break
-			}
-			sched.Sleep(n.agent.Runtime, departurePause)
-		}
-	}
 }
 
 // dropBelow removes the notes that a later one stands for. That one stays even when it has lapsed, since an old disk has an old view.
@@ -147,22 +117,32 @@ func (n *notes) look(view *cluster.View) error {
 	if err != nil {
 		return err
 	}
-	n.lapseAt.Store(slices.Max(append(revisions, 0)) + 1)
-	return nil
+	leftAt, err := objstore.LastDeparture(b, view.Cluster)
+	if err == nil {
+		n.found.Store(&finding{view.Settings.ColdURL, max(leftAt, slices.Max(append(revisions, 0))+1)})
+	}
+	return err
 }
 
-// lookWhile looks until it has succeeded, or is no longer needed. A store whose control is at work never does.
+// lookWhile looks once in each bucket that the view names, for as long as that is needed. A store whose control is at work never does.
 func (n *notes) lookWhile(needed func() bool) {
 	for ; needed(); sched.Sleep(n.agent.Runtime, lookPause) {
 		view := n.agent.View()
-		if view.Formed() && n.agent.Overdue() && view.FenceNotes(n.agent.Site()) != "" && n.look(view) == nil {
-			return
+		if view.Formed() && n.agent.Overdue() && view.FenceNotes(n.agent.Site()) != "" && n.findingFor(view) == nil {
+			_ = n.look(view) // The next round tries again.
 		}
 	}
 }
 
-// lapsed reports whether a view has every scheme that rests on a fence which an earlier process of the store gave alone.
+func (n *notes) findingFor(view *cluster.View) *finding {
+	if found := n.found.Load(); found != nil && found.url == view.Settings.ColdURL {
+		return found
+	}
+	return nil
+}
+
+// lapsed reports whether a view has every scheme that rests on a fence which an earlier process of the store noted in the view's bucket.
 func (n *notes) lapsed(view *cluster.View) bool {
-	lapseAt := n.lapseAt.Load()
-	return lapseAt != 0 && view.Revision >= lapseAt
+	found := n.findingFor(view)
+	return found != nil && view.Revision >= found.lapseAt
 }

@@ -14,30 +14,33 @@ const (
 	confirmPause   = 100 * time.Millisecond
 )
 
-// proven reports whether the store knows of every fence that it has given alone. If only deposits show that, vouchedAt is the view's revision.
+// proven reports whether the store knows of every fence that it has given alone. If only deposits or notes show that, vouchedAt is the view's revision.
 func (k *Keeper) proven(view *cluster.View) (vouchedAt uint64, ok bool) {
 	mark := k.host.Mark()
 	hasNoPast := mark.Boot == 1
-	if k.confirmed.Load() || hasNoPast || k.notes.lapsed(view) {
+	if k.confirmed.Load() || hasNoPast {
 		return 0, true
+	}
+	if k.notes.lapsed(view) {
+		return view.Revision, true
 	}
 	groups := groupsOf(view, mark.Disk)
 	return view.Revision, len(groups) > 0 && !slices.ContainsFunc(groups, func(g *cluster.Group) bool {
 		// With one replica an old disk loses points anyway, and those that it takes past a forgotten fence are declared.
-		return view.Settings.Replicas > 1 && !k.peers.vouch(g, mark.Disk)
+		return view.Settings.Replicas > 1 && !k.peers.vouch(view, g, mark.Disk)
 	})
 }
 
 // vouch reports whether the deposits that have been shown prove the store on a disk for a group. One from a peer's memory
 // is enough. One from a peer's disk counts only if all the other peers have shown one too.
-func (p *peers) vouch(g *cluster.Group, disk uint64) bool {
+func (p *peers) vouch(view *cluster.View, g *cluster.Group, disk uint64) bool {
 	others, showing := 0, 0
 	for _, m := range g.Staying() {
 		if m.Disk == disk {
 			continue
 		}
 		others++
-		if account := p.get(m.Disk); account.shown != nil && account.shown.Covers(g) {
+		if account := p.get(m.Disk); account.shown != nil && account.shown.Covers(view, g) {
 			if showing++; !account.restored {
 				return true
 			}

@@ -69,8 +69,32 @@ func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*clust
 func (d *draft) inherit(n cluster.Node, b *cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) {
 	d.inheritLosses(b, declare)
 	if len(ordersIn(d.view, n, b)) == 0 {
+		d.noteMissed(n.Told(), b)
 		d.tell(n, b.Moment)
 	}
+}
+
+// noteMissed drafts that a lost history's orders need a choice, if it went on in a bucket that the recovery never heard of. That takes
+// survivors on old disks, and a former bucket that was away at the move. The record then passed for whole, so no operator has waived them.
+func (d *draft) noteMissed(told cluster.Moment, b *cluster.Bequest) {
+	record, url := &d.view.Record, b.Settings.ColdURL
+	if !record.Covers || b.MovedAt <= told.Revision || url == d.view.Settings.ColdURL || slices.Contains(record.Followed, url) {
+		return
+	}
+	var orders []cluster.Order
+	for _, e := range b.Edits.Records {
+		if e.Revision > told.Revision && !d.view.Edits.Has(&e) {
+			orders = append(orders, cluster.Order{Time: e.Time, Edit: &e})
+		}
+	}
+	// The move itself cannot be taken, since that bucket lacks what this history has put since the recovery.
+	unmoved := *b
+	unmoved.Settings.ColdURL = d.view.Settings.ColdURL
+	_, rest := d.view.OrdersTo(&unmoved)
+	rest.WentTo = url
+	d.revise()
+	earlierEdits := slices.DeleteFunc(withoutEditsOf(slices.Clone(record.Missed), orders), func(o cluster.Order) bool { return o.Edit == nil })
+	d.Record.Missed, d.Record.Foreign = append(earlierEdits, named(append(orders, rest))...), true
 }
 
 // tell drafts that control has a node's history up to a moment. An older bequest must not bring back a loss that has closed.

@@ -61,6 +61,9 @@ func (e editor) begin(ticket cluster.Ticket, req cluster.EditRequest) (number ui
 		d.changeEdits(changes)
 		return err
 	})
+	if err == nil {
+		err = e.awaitConfirmation()
+	}
 	return number, err
 }
 

@@ -163,7 +163,8 @@ func (f fencer) ask(g *cluster.Group, m cluster.Member, fence cluster.Fence) con
 	if err != nil || answer.Disk != m.Disk {
 		return consent{from: never}
 	}
-	c := consent{from: fence.Threshold, alone: answer.Alone && (f.notes == "" || answer.Noted || !answer.Lists(fence))}
+	noteIsFound := answer.Noted && !f.view.Record.MayBeMissed()
+	c := consent{from: fence.Threshold, alone: answer.Alone && (f.notes == "" || noteIsFound || !answer.Lists(fence))}
 	if !answer.Lists(fence) {
 		c.from = max(answer.Below, fence.Threshold+1)
 	}

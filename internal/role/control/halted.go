@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -10,6 +11,7 @@ import (
 
 // A store that a recovery gave up may take writes beyond a cut, so answers are in doubt. But a machine that refuses connections shows
 // that its store does not run. That counts from the recovery until the machine first does anything else, and never again after that.
+// It also ends once no leader has asked for downAfter, since the store may have run meanwhile.
 
 // refusing returns those of some nodes whose machines refuse connections.
 func (s *Service) refusing(view *cluster.View, nodes []string) (names []string) {
@@ -18,6 +20,7 @@ func (s *Service) refusing(view *cluster.View, nodes []string) (names []string) 
 		refuses[i] = rpc.NoListener(s.agent.Pull(view.Node(nodes[i]).Addr, gatherTimeout))
 		return nil
 	})
+	s.askedHalted.Store(int64(s.rt.Elapsed()))
 	for i, name := range nodes {
 		if refuses[i] {
 			names = append(names, name)
@@ -36,8 +39,9 @@ func (d *draft) markHalted(refusing []string) {
 	}
 }
 
-// watchHalted takes the mark off each store whose machine no longer refuses connections.
+// watchHalted takes the mark off each store whose machine no longer refuses connections, or has gone unwatched.
 func (l *leader) watchHalted() {
+	unwatched := false
 	for ; l.leads(); sched.Sleep(l.rt, chorePause) {
 		view := l.view()
 		var halted []string
@@ -46,7 +50,12 @@ func (l *leader) watchHalted() {
 				halted = append(halted, n.Name)
 			}
 		}
-		refusing := l.refusing(view, halted)
+		asked := time.Duration(l.askedHalted.Load())
+		unwatched = len(halted) > 0 && (unwatched || asked == 0 || l.rt.Elapsed()-asked > downAfter)
+		var refusing []string
+		if !unwatched {
+			refusing = l.refusing(view, halted)
+		}
 		if len(refusing) == len(halted) {
 			continue
 		}

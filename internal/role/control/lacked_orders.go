@@ -35,11 +35,12 @@ func (s *Service) findLacked(view *cluster.View, recovers bool) (found evidence,
 		}
 	}
 	found.lacked = append(found.lacked, lackedOf(view, found.entries, recovers)...)
+	found.lacked = append(found.lacked, withoutEditsOf(slices.Clone(view.Record.Missed), found.lacked)...)
 	return found, nil
 }
 
 // lackedOf returns those of the record's entries that need a choice, with a stand-in for each gap. A recovery replaces whatever control
-// has sealed the record before, so it needs none for seals.
+// has sealed the record before, so it needs none for seals, or for that control's growth.
 func lackedOf(view *cluster.View, entries []cluster.Order, recovers bool) (lacked []cluster.Order) {
 	last := view.Record.Last
 	for _, o := range entries {
@@ -51,9 +52,9 @@ func lackedOf(view *cluster.View, entries []cluster.Order, recovers bool) (lacke
 			lacked = append(lacked, cluster.Order{ID: gap, Slot: gap, Unknown: true})
 		}
 		last = o.Slot
-		inForce := slices.ContainsFunc(view.Record.Pending, func(p cluster.Order) bool { return p.ID == o.ID && !p.Blank() })
-		rival := o.Seal != nil && o.Incarnation != view.Incarnation && !recovers
-		if rival || !o.Blank() && !o.VoidedBy(entries) && !inForce {
+		inForce := slices.ContainsFunc(view.Record.Pending, func(p cluster.Order) bool { return p.ID == o.ID && !p.HoldsPlace() })
+		rival := o.Seal != nil && o.Incarnation != view.Incarnation || o.Grown && !inForce
+		if rival && !recovers || !o.Blank() && !o.VoidedBy(entries) && !inForce {
 			lacked = append(lacked, o)
 		}
 	}
@@ -133,6 +134,9 @@ func (d *draft) moveBucket(nonce uint64) []cluster.Edit {
 		return nil
 	}
 	d.FormerColdURL = d.view.Settings.ColdURL
+	if d.view.RecordsOrders() {
+		d.Record.MovedAt = d.Revision
+	}
 	d.recordMark(d.Settings.ColdURL, nonce)
 	return editlog.Reopen(d.view).Records
 }
@@ -141,10 +145,19 @@ func (d *draft) moveBucket(nonce uint64) []cluster.Edit {
 func (d *draft) passSeal(entries, lacked []cluster.Order, seal cluster.Order, site uint64) {
 	r := &d.Record
 	r.Pass(seal.Slot, site)
-	r.Void, r.Unread, r.Foreign = false, false, false
-	r.Pending = slices.DeleteFunc(slices.Clone(r.Pending), func(p cluster.Order) bool {
-		return p.Blank() || slices.ContainsFunc(entries, func(o cluster.Order) bool { return o.ID == p.ID })
+	// A node may have brought more since the choice was made.
+	r.Missed = slices.DeleteFunc(withoutEditsOf(slices.Clone(r.Missed), lacked), func(o cluster.Order) bool {
+		return slices.ContainsFunc(lacked, func(listed cluster.Order) bool { return listed.ID == o.ID })
 	})
+	r.Void, r.Unread, r.Foreign = false, false, len(r.Missed) > 0
+	r.Pending = slices.DeleteFunc(slices.Clone(r.Pending), func(p cluster.Order) bool {
+		return p.HoldsPlace() || slices.ContainsFunc(entries, func(o cluster.Order) bool { return o.ID == p.ID })
+	})
+	for _, o := range slices.Concat(entries, lacked) {
+		if url := cmp.Or(o.MovesTo(), o.WentTo); url != "" && !slices.Contains(r.Followed, url) {
+			r.Followed = append(slices.Clip(r.Followed), url)
+		}
+	}
 	for _, o := range entries {
 		if o.MovesTo() == d.Settings.ColdURL {
 			d.addFarewell(o)

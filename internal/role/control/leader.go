@@ -76,6 +76,9 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 	if s.agent.Following() || !l.view().Formed() {
 		l.rollbackWatch.assurance = assured
 	}
+	if leaderless := time.Duration(s.rt.Now() - l.view().Clock.Now()).Abs(); leaderless < downAfter {
+		s.askedHalted.Store(int64(now))
+	}
 	return l
 }
 
@@ -188,6 +191,7 @@ func (l *leader) editInTurn(fill func(*draft) error) error {
 		return err
 	}
 	d.strikeSpoiltBackups()
+	l.recordGrowth(d)
 	if d.Clock.Version > 0 {
 		l.advanceClock(d)
 	}

@@ -14,8 +14,11 @@ import (
 )
 
 // An order takes three steps: control logs a blank with its id, a store puts it into the next slot, and control commits it. The blank
-// lets a later leader tell its own entry from a copy's. If any step fails that attempt is void. model/orders.pml checks this. Another
-// attempt may still be waiting, so only the router that made them can say that nothing was done.
+// lets a later leader tell its own entry from a copy's. If any step fails that attempt is void. Another attempt may still be waiting,
+// so only the router that made them can say that nothing was done.
+//
+// Disks that go back to before the commit would take the order for void too. So the answer waits until the slot after it confirms it.
+// model/orders.pml checks this.
 
 const (
 	recordTimeout = 4 * time.Second
@@ -88,10 +91,14 @@ func mustWait(d *draft, o *cluster.Order) bool {
 	if o.Blank() || o.MovesTo() != "" {
 		return false
 	}
-	old, next := &d.view.Settings, d.Settings
+	return o.Edit != nil || needsRecord(&d.view.Settings, d.Settings)
+}
+
+// needsRecord is mustWait for a change of settings.
+func needsRecord(old, next *cluster.Settings) bool {
 	keepsMore := next.HotRetention > old.HotRetention || next.ColdRetention > old.ColdRetention || next.AgeLimit() > old.AgeLimit()
-	readsOtherwise := o.AddsFields() || !maps.Equal(next.FieldKinds, old.FieldKinds) || !next.SameRules(&old.Series)
-	return o.Edit != nil || keepsMore || readsOtherwise
+	readsOtherwise := !slices.Equal(next.Fields, old.Fields) || !maps.Equal(next.FieldKinds, old.FieldKinds) || !next.SameRules(&old.Series)
+	return next.ColdURL == old.ColdURL && (keepsMore || readsOtherwise)
 }
 
 // addPending drafts an entry for the slot after those that are pending.
@@ -137,8 +144,23 @@ func (l *leader) recordAndCommit(fill func(*draft) error) error {
 		if !sameChange(d.order(), order) {
 			return rpc.Errorf(rpc.Unavailable, "another order came between")
 		}
-		return l.passSlot(d, order.ID, false)
+		if err := l.passSlot(d, order.ID, false); err != nil {
+			return err
+		}
+		l.addPending(d, cluster.Order{Confirms: true})
+		return nil
 	})
+}
+
+// awaitConfirmation returns once the record confirms every order that has waited for it. A repeat must wait too, though it changes nothing.
+func (l *leader) awaitConfirmation() error {
+	if !slices.ContainsFunc(l.view().Record.Pending, func(o cluster.Order) bool { return o.Confirms }) {
+		return nil
+	}
+	if err := l.inRecordTurn(l.flush); err != nil {
+		return withOutcome("the order is in force, but disks that go back could lose it until the cold store confirms it, so repeat it", err)
+	}
+	return nil
 }
 
 func sameChange(a, b cluster.Order) bool {
@@ -205,7 +227,7 @@ func (l *leader) flush() error {
 		if err := l.fillSlot(view, first); err != nil {
 			return err
 		}
-		if err := l.amend(func(d *draft) error { return l.passSlot(d, first.ID, first.Blank()) }); err != nil {
+		if err := l.amend(func(d *draft) error { return l.passSlot(d, first.ID, first.HoldsPlace()) }); err != nil {
 			return err
 		}
 	}
@@ -264,6 +286,15 @@ func (l *leader) recordLoop() {
 		if err != nil { // Status shows a bucket that is away, and the doubt.
 			sched.Sleep(l.rt, nextStorePause)
 		}
+	}
+}
+
+// recordGrowth adds an entry to a draft that gives a lone control more members. If that member's disk and flags both go back, and the
+// nodes that it reaches know no better, only the record shows it that it is not all of control.
+func (l *leader) recordGrowth(d *draft) {
+	grows := slices.ContainsFunc(d.Groups, func(g cluster.Group) bool { return g.ID == cluster.ControlGroup && len(g.Members) > 1 })
+	if grows && d.view.RecordsOrders() && len(d.view.Groups[cluster.ControlGroup].Members) == 1 {
+		l.addPending(d, cluster.Order{Grown: true})
 	}
 }
 

@@ -56,7 +56,10 @@ func (s *Service) askStores(view *cluster.View, req cluster.RecordRequest) (clus
 
 // putEntry fills an entry's slot, and returns errForeign if another has it.
 func (s *Service) putEntry(view *cluster.View, o cluster.Order) error {
-	req := s.recordRequest(view)
+	return s.putEntryBy(s.recordRequest(view), view, o)
+}
+
+func (s *Service) putEntryBy(req cluster.RecordRequest, view *cluster.View, o cluster.Order) error {
 	o.Incarnation = view.Incarnation
 	req.After, req.Put = o.Slot-1, &o
 	page, err := s.askStores(view, req)

@@ -219,7 +219,7 @@ func (l *leader) catchUp(newer []*cluster.Report) error {
 	l.log.Warn("control's state is older than the nodes'; it takes theirs", "revision", own.Revision, "theirs", newest.Revision)
 	newest.Incarnation, newest.Revision = newest.Incarnation.Next(l.rt.Rand()), newest.Revision+revisionLeap
 	// The lost state may have carried out the order that a blank stands for, so its entry must not pass for void.
-	newest.Record.Pending = slices.DeleteFunc(slices.Clone(newest.Record.Pending), func(o cluster.Order) bool { return o.Blank() })
+	newest.Record.Pending = slices.DeleteFunc(slices.Clone(newest.Record.Pending), func(o cluster.Order) bool { return o.HoldsPlace() })
 	update := newest.Since(own.Position())
 	update.Since = own.Position()
 	if err := l.commit(update); err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequest) error {
-	return l.obey(ticket, keepsake(req.To), func(d *draft) error {
+	err := l.obey(ticket, keepsake(req.To), func(d *draft) error {
 		allowed, req, settings := d.view.Settings, req, req.To
 		if !req.ChoosesSeries && reflect.DeepEqual(req.From.Series, settings.Series) {
 			// The request leaves the series rules alone, so names that routers have reported
@@ -50,6 +50,10 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 		d.changeEdits(cluster.Edits{Records: d.moveBucket(req.BucketNonce)})
 		return nil
 	})
+	if repeats := reflect.DeepEqual(req.From, req.To); err == nil && (repeats || needsRecord(&req.From, &req.To)) {
+		err = l.awaitConfirmation()
+	}
+	return err
 }
 
 // checkFormat refuses settings that some of the cluster's programs would misread or drop.

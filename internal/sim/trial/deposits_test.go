@@ -271,32 +271,3 @@ func TestAStoreFencesAloneIfItsPeersDiedBeforeControlFellSilent(test *testing.T)
 		a.await("moving by one fence", 20*time.Second, func() error { return a.move(a.back, a.meter) })
 	})
 }
-
-func TestADiskFromBeforeAMoveOfTheBucketCannotForgetAFence(test *testing.T) {
-	const movedURL = "http://moved/wattshed"
-	playApart(test, func(a *apart) {
-		fencer, move := a.group[0], func() error { return a.move(a.back, a.meter) }
-		image := fencer.machine.Disk.Copy()
-		mend := a.cutOff(a.group[1:]...)
-		a.buckets[movedURL] = a.NewBucket()
-		contentsOf(a.cold.Objects).putInto(a.buckets[movedURL].Objects)
-		a.cold.Failure = 1
-		a.orderSettings(a.back, func(s *cluster.Settings) { s.ColdURL = movedURL })
-		a.Sleep(70 * time.Second)
-		if move() == nil {
-			a.Fail(errors.New("the partition has ended by one fence, of which the former bucket has no note"))
-		}
-		a.cold.Failure = 0
-		a.await("moving by one fence", 20*time.Second, move)
-
-		a.Sleep(2 * a.settings.Lead)
-		a.takeDown(fencer, true)
-		fencer.machine.Disk.Restore(image)
-		a.Sleep(time.Second)
-		mend()
-		a.cutOff(a.group...)
-		a.onEvent = func(*host) { clear(a.elected) } // Terms recur once they are forgotten.
-		fencer.keptDown--
-		a.requireNoWriteFor(30*time.Second, a.meter)
-	})
-}

@@ -218,3 +218,31 @@ func TestALoneControlGainsOnlyMembersThatItsFlagNames(test *testing.T) {
 		}
 	})
 }
+
+// The node was the whole cluster, so no other is bound to tell it.
+func TestALoneControlThatIsPutBackWithItsFlagLearnsFromTheColdStoreThatItHasGrown(test *testing.T) {
+	play(test, nodes(1, cluster.Control, cluster.Store, cluster.Router), func(t *trial) {
+		first, at := t.hosts[0], t.Now()
+		t.writeKept(first, "load", at)
+		t.Sleep(5 * time.Second)
+		image := first.machine.Disk.Copy()
+		added := []*host{t.addHost("", cluster.Control), t.addHost("", cluster.Control)}
+		t.control = []string{first.Name, added[0].Name, added[1].Name}
+		t.restart(t.hosts[:1], time.Second)
+		t.Sleep(20 * time.Second)
+		if t.readsAreFlagged(first, at) || len(first.node.Host.Replica(cluster.ControlGroup).Voters()) != 3 {
+			t.Fail(errors.New("control has not grown, or doubts its own growth"))
+		}
+		t.control = t.control[:1]
+		t.takeDown(first, true)
+		t.sever(t.hosts[:1], added)
+		first.machine.Disk.Restore(image)
+		clear(t.elected) // Terms recur once they are forgotten.
+		first.keptDown--
+		t.Sleep(3 * time.Second)
+		t.requireProblem("orders_in_doubt")
+		if !t.readsAreFlagged(first, at) {
+			t.Fail(errors.New("the old disk answers as if it were the whole cluster"))
+		}
+	}, func(s *cluster.Settings) { s.Replicas = 1 })
+}

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -71,4 +73,33 @@ func readAfterRunningOn(test *testing.T, paused bool) (silent int) {
 		r.awaitSurvey("serving everything", nothingLost)
 	})
 	return silent
+}
+
+// The cold store has no starts to tell of. So what is left is just as if two nodes had lost power when the third was cut off.
+func TestAMemberAndAColdWitnessThatGoBackTogetherLackAWriteOnlyUntilTheThirdReturns(test *testing.T) {
+	play(test, nodes(3, cluster.Control, cluster.Store, cluster.Router), func(t *trial) {
+		old, running, away := t.hosts[0], t.hosts[1], t.hosts[2]
+		t.requireNoRefusal(2 * calmStart)
+		t.awaitColdWitness(true)
+		t.awaitRecords()
+		mend := t.isolate([]*host{running})
+		image, objects, at := old.machine.Disk.Copy(), contentsOf(t.cold.Objects), t.Now()
+		t.writeKept(away, "load", at)
+		t.takeDown(away, true)
+		t.takeDown(old, true)
+		old.machine.Disk.Restore(image)
+		t.cold.Objects = objects.putInto(membucket.New())
+		t.onEvent = func(*host) { clear(t.elected) }
+		mend()
+		old.keptDown--
+		t.Sleep(15 * time.Second)
+		if values, declared := t.readKept(running, at, loadField); values != 0 || declared || t.readsAreFlagged(running, at) {
+			test.Error("the cluster can tell after all, so the promises should say so")
+		}
+		away.keptDown--
+		t.Sleep(time.Minute)
+		if values, _ := t.readKept(running, at, loadField); values != 1 {
+			test.Error("the third store has not brought the write back")
+		}
+	})
 }

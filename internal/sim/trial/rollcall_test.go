@@ -210,6 +210,46 @@ func TestAnAbsentColdStoreAloneBringsNoDoubtAndStopsNoMajority(test *testing.T) 
 	})
 }
 
+// A side whose clocks have stopped cannot tell that time has passed. It finds out as soon as it misses the other.
+func TestASideThatWasSuspendedThroughARecoveryStopsWithinSeconds(test *testing.T) {
+	play(test, controlOnStores(3, 3), func(t *trial) {
+		stores, routers := t.with(cluster.Store), t.with(cluster.Router)
+		t.requireNoRefusal(2 * calmStart)
+		far := []*host{routers[1], stores[1], stores[2], routers[2]}
+		t.sever(far, t.where(func(h *host) bool { return !slices.Contains(far, h) }))
+		var resumes []func()
+		for _, h := range far {
+			resumes = append(resumes, h.process.Suspend())
+		}
+		t.Sleep(6 * time.Second)
+		t.check("the operator", t.goOnWithout(routers[0], stores[1].Name, stores[2].Name))
+		t.requireDoubts(routers[0], true, 20*time.Second)
+		for _, resume := range resumes {
+			resume()
+		}
+		t.Sleep(4 * time.Second)
+		t.requireDismissed(far[0])
+	})
+}
+
+func TestStoresThatNoLeaderOfControlHasWatchedBringADoubt(test *testing.T) {
+	play(test, recoveredLayouts["only groups"], func(t *trial) {
+		stores, routers := t.with(cluster.Store), t.with(cluster.Router)
+		t.requireNoRefusal(calmStart)
+		for _, h := range []*host{stores[1], stores[2], routers[1]} {
+			t.takeDown(h, false)
+		}
+		t.Sleep(6 * time.Second)
+		t.check("the operator", t.goOnWithout(routers[0], stores[1].Name, stores[2].Name))
+		t.requireDoubts(routers[0], false, 20*time.Second)
+		t.restart([]*host{t.controlLeader()}, time.Second)
+		t.Sleep(10 * time.Second)
+		t.requireDoubts(routers[0], false, 0)
+		t.restart(t.with(cluster.Control), 10*time.Second)
+		t.requireDoubts(routers[0], true, 20*time.Second)
+	})
+}
+
 func TestStoresWhoseMachinesRefuseConnectionsBringNoDoubtUntilTheyFallSilent(test *testing.T) {
 	for name, layout := range recoveredLayouts {
 		test.Run(name, func(test *testing.T) {

@@ -65,6 +65,9 @@ func ServeRecord(rt sched.Runtime, b bucket.Bucket, req *cluster.RecordRequest) 
 		return readOrders(rt, b, req, pageOrders)
 	}
 	data, err := encodeOrder(req.Put)
+	if err == nil && req.LeftAt != 0 {
+		err = noteDeparture(b, req.Cluster, req.LeftAt)
+	}
 	if err == nil {
 		err = b.PutNew(orderName(req, req.Put.Slot), data)
 	}
