@@ -36,7 +36,7 @@ A fence stands alone only once the cold store has a note of it, and a store whos
 
 Control asks for the wait only if fewer than two of the group's stores are up. Just after a second store fails, a change is therefore refused until control has noticed, about 3 s later.
 When the cluster moves to another bucket, each store leaves a note in the former one, so that an old disk which looks there waits. It tries for a minute, since that bucket may be gone.
-That alone was the first design, and left a hole in the guard against one old disk: a bucket that is away for that minute and returns. So a lone fence is also noted in the former bucket, unless that answers that it is no longer the cluster's. If it is gone for good, the range waits for `recover`. What remains needs a disk from before two moves.
+That alone was the first design, and left a hole in the guard against one old disk: a bucket that is away for that minute and returns. So a lone fence is also noted in the former bucket, unless that answers that it is no longer the cluster's. If it is gone for good, the range waits for `recover`. That still left a disk from before two moves, which [Former buckets](former-buckets.md) closes.
 
 ## Tests whose demand changed
 

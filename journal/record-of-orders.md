@@ -56,9 +56,10 @@ If the withdrawal fails too, the answer says that the outcome is open. The Go cl
 An edit costs one more commit and two requests to the bucket, and edits begin one at a time. The record is never pruned.
 The aim was less code. It is more: bequests still carry losses and forks, and a cluster with no bucket needs their orders as evidence.
 
-## What is left
+## Disks from within an order
 
-- If every disk goes back to the few milliseconds between an order's blank and its commit, the order passes for void. That state is the same as after a crash.
+If every disk went back to the milliseconds between an order's blank and its commit, the order passed for void, just as after a crash. That was listed as having no fix. But the bucket does not go back with the disks, and only had to be told.
+So the commit adds an entry that confirms the order, and the answer waits for that. It costs an edit one more commit and one more put. If that put fails, the order is in force and its sender gets a 503 that says so, as for a revocation. `model/orders.pml` now has such disks, holds in 21,131 states, and fails without the wait.
 
 ## Wrong guesses
 
