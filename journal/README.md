@@ -184,6 +184,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [cold-tier](cold-tier.md) | How does data go cold exactly once while leaders change? |
 | [queries](queries.md) | How does a query return each point once while groups change under it? |
 | [fleet-sums](fleet-sums.md) | How do a fleet's sum, its latest readings and a seal get cheaper? |
+| [former-buckets](former-buckets.md) | How does an old disk learn that the cold store has moved? |
 | [read-cost](read-cost.md) | What do a short query, a sum that scans and a cold list cost, and why? |
 | [greedy-reads](greedy-reads.md) | What may a read take, and what does PromQL say of summaries? |
 | [small-memory](small-memory.md) | What does a query cost when memory cannot cache the window, and do fewer runs pay? |

@@ -85,3 +85,29 @@ No point is lost and no answer is wrong here, so this stays an open bug, and is 
 It has since been fixed, though not with spaces. The sender holds back the last 4 KiB of each part of any answer, and those are the probes, one byte every 250 ms. That serves CSV and Parquet
 too, and lasts through a stall of 17 minutes. Interim answers go only to reads, and only after 1.75 s, so a writer never sees one. An HTTP/1.0 client cannot be sent any:
 if it half-closes, takes the first seven bytes and leaves, its query still runs until its first part. TCP's urgent byte looked like a probe that needs no filler, but an unread one falls into the stream when the next is sent.
+
+## Orders, witnesses and recovery
+
+Format 5 added these rows to the promises' last table, with no second reader. Four had a fix.
+
+| Row | Outcome |
+|---|---|
+| A misplaced point after two moves of the cold store | [Fixed](former-buckets.md) |
+| All disks go back to within an order | [Fixed](record-of-orders.md#disks-from-within-an-order) |
+| A lone control is put back with its first flag | Declared again, as in `4c6f07b7`. Its growth is an entry in the record of orders. With no bucket and no node in reach, its disk and flags are all that it has, and they are those of a restart |
+| A store that was given up runs while control has no leader | Fixed, but for a few seconds. After 3 s with no leader's call, control ceases to count it as stopped, and reads are `unverified` |
+
+In each of the others, two histories leave every survivor in the same state, and the second is one in which the cluster must serve.
+
+**A recovery from before a move.** In one history the bucket moves while the former is away, every node saves that, and a delete follows. The survivors then go back to older disks, and the former bucket returns. In the other, all nodes stop at the time of those disks, and the same ones are lost.
+Nothing that answers names the new bucket. Only refusing all orders until the former bucket answers would part them, and a move is the cure for one that never will. `TestANodeThatReturnsShowsTheOrdersInABucketThatARecoveryNeverHeardOf` pins the silence, and the doubt once a node returns.
+
+**A member and its cold witness go back together.** In one history a member is cut off, the other two record that and take a write, and then one of those and the bucket go back while the other stays away. In the other, the two lose power at the instant of the cut.
+The member that ran on heard nothing in both, and S3 has no starts to tell of. Doubting every proof that rests on the bucket would flag all reads after any restart beside a dead node of three, which is an ordinary fault. `TestAMemberAndAColdWitnessThatGoBackTogetherLackAWriteOnlyUntilTheThirdReturns` pins it.
+
+**A suspended side.** If all clocks of a majority, its control and a router stop together, the instant of their waking is the instant after their last heartbeat. Only a request to the bucket for every read could tell, and a cluster whose bucket is away must still answer.
+It finds out as soon as it misses the other side. `TestASideThatWasSuspendedThroughARecoveryStopsWithinSeconds` pins that. A store that runs between two of control's calls likewise leaves no trace outside its own disk, which is salvaged when it returns.
+
+**A power cut kills one of the only two members in sync.** The survivor's disk is the same whether it is current, or a copy from before the two took more writes. The third was out, and the witnesses hold no entries. So it waits, and no answer is wrong. `TestAnOldDiskAndAStoreThatWasAwayServeNothingWithoutTheThird` pins it.
+
+The rows on disks that all go back, on two old disks, on a control with no bucket and on two sides without one are declared as far as anything survives, and each names its script or has `TestWithNoBucketLostOrdersAreTakenFromTheSilentNodes`.
