@@ -94,7 +94,7 @@ func (d *draft) noteMissed(told cluster.Moment, b *cluster.Bequest) {
 	rest.WentTo = url
 	d.revise()
 	earlierEdits := slices.DeleteFunc(withoutEditsOf(slices.Clone(record.Missed), orders), func(o cluster.Order) bool { return o.Edit == nil })
-	d.Record.Missed, d.Record.Foreign = append(earlierEdits, named(append(orders, rest))...), true
+	d.Record.Missed, d.Record.Foreign = slices.Concat(earlierEdits, named(append(orders, rest))), true
 }
 
 // tell drafts that control has a node's history up to a moment. An older bequest must not bring back a loss that has closed.
