@@ -46,6 +46,8 @@ const (
 	FormatNamedUploads Format = 5
 	// FormatPlans has reads in which stores test patterns, give each row its labels, and evaluate windows.
 	FormatPlans Format = 5
+	// FormatNoRoom has the error code of a store that can stage no more.
+	FormatNoRoom Format = 5
 	// FormatRelays has the frames in which relays carry whole calls.
 	FormatRelays Format = 5
 )

@@ -37,6 +37,7 @@ type Admin struct {
 func (a *Agent) As(token string) Admin { return Admin{agent: a, token: token} }
 
 func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any) (reply Reply, err error) {
+	var answer error
 	err = a.agent.CallLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
 		if a.avoids(addr) {
 			return &rpc.Error{Code: rpc.NotLeader}
@@ -49,11 +50,18 @@ func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any)
 		}
 		reply, err = rpc.OrderJSON[Reply](a.agent.Endpoint, addr, kind, timeout, request, a.token)
 		a.call.note(kind, err)
+		if rpc.Answered(err) && rpc.CodeOf(err) == rpc.Unavailable {
+			answer = err
+		}
 		if kind == rpc.KindRecover && rpc.CodeOf(err) == rpc.Stale {
 			_ = a.agent.Pull(addr, signOfLife) // Without control, the next ticket comes from this node's view.
 		}
 		return err
 	})
+	// A member that has said what it waits for, such as the cold store, is not to blame.
+	if rpc.CodeOf(err) == rpc.Unavailable && answer != nil && a.call != nil {
+		err = answer
+	}
 	return reply, err
 }
 

@@ -31,6 +31,8 @@ const (
 
 var errForeign = rpc.Errorf(rpc.Unavailable, "the cold store records orders that control lacks; see `wattshed recover --dry-run`")
 
+var errRecordHangs = rpc.Errorf(rpc.Unavailable, "the cold store, which has to record the order, does not answer; see `wattshed status`")
+
 // scribe is a leader's state for the record.
 type scribe struct {
 	// turn is held while a slot is being filled, and guards lookDue.
@@ -39,8 +41,16 @@ type scribe struct {
 	lookDue time.Duration
 }
 
-// inRecordTurn runs a job that fills slots.
+// inRecordTurn runs a job that fills slots. A cold store that hangs would keep it beyond its caller's patience, who would then blame
+// control. So while that is known to hang, only recordLoop tries it.
 func (l *leader) inRecordTurn(job func() error) error {
+	if l.recordHangs.Load() {
+		return errRecordHangs
+	}
+	return l.tryInRecordTurn(job)
+}
+
+func (l *leader) tryInRecordTurn(job func() error) error {
 	if !l.scribe.turn.Acquire(1, recordTimeout) {
 		return rpc.Errorf(rpc.Unavailable, "control is waiting for the cold store to record an earlier order")
 	}
@@ -277,8 +287,8 @@ func (l *leader) recordLoop() {
 		if view := l.view(); !view.RecordsOrders() && !view.Record.Unsettled() || l.mayIssue() != nil {
 			continue
 		}
-		err := l.inRecordTurn(func() error {
-			if l.rt.Elapsed() >= l.scribe.lookDue {
+		err := l.tryInRecordTurn(func() error {
+			if l.rt.Elapsed() >= l.scribe.lookDue || l.recordHangs.Load() {
 				l.scribe.lookDue = 0
 			}
 			return l.flush()

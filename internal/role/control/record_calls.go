@@ -47,6 +47,9 @@ func (s *Service) askStores(view *cluster.View, req cluster.RecordRequest) (clus
 		ended.Await(s.rt, nextStorePause, done)
 	}
 	ended.Await(s.rt, sched.Forever, done)
+	if req.URL == view.Settings.ColdURL {
+		s.recordHangs.Store(page.Load() == nil && deadline.Left() <= 0)
+	}
 	if answer := page.Load(); answer != nil {
 		return *answer, nil
 	}

@@ -38,6 +38,8 @@ type Service struct {
 	yieldedAt atomic.Int64
 	// recordStore counts through the stores, to the one that is asked first about the record of orders.
 	recordStore atomic.Int64
+	// recordHangs is set if the last request about the record was neither answered nor refused in time.
+	recordHangs atomic.Bool
 	// askedHalted is the elapsed time up to which some leader is known to have watched the halted stores, or 0.
 	askedHalted atomic.Int64
 	// recoveries counts the operators' recoveries that are under way here.

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -333,8 +332,8 @@ func (d *dealer) settle(c *call) error {
 		return rpc.Errorf(rpc.Failed, "group %d answered for %d of %d points", c.group, len(outcomes), c.points)
 	case code == rpc.Conflict || code == rpc.Denied || code == rpc.NotFound:
 		return c.err
-	case code == rpc.Overloaded:
-		d.result.NoRoom = d.result.NoRoom || strings.HasSuffix(c.err.Error(), NoRoom)
+	case code == rpc.Overloaded || code == rpc.NoRoom:
+		d.result.NoRoom = d.result.NoRoom || code == rpc.NoRoom
 		outcomes, cause = bytes.Repeat([]byte{byte(point.Overloaded)}, c.points), c.err.Error()
 	case c.err != nil:
 		outcomes, cause = bytes.Repeat([]byte{byte(point.Unavailable)}, c.points), c.err.Error()

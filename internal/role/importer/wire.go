@@ -42,9 +42,6 @@ func ReadStageCall(body []byte) (c StageCall, _ error) {
 	return c, nil
 }
 
-// NoRoom is the cause of points that are refused as point.Overloaded because a store can stage no more.
-const NoRoom = "the store has no room for more staged points; commit what is staged, or send smaller pieces"
-
 // StageAnswer answers a StageCall, as JSON.
 type StageAnswer struct {
 	// Outcomes is empty, or has a point.Outcome for each point. That of a staged point is point.Stored.

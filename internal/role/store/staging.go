@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -32,7 +33,14 @@ const (
 	pieceLife = 15 * time.Minute
 )
 
-var errStagingFull = rpc.Errorf(rpc.Overloaded, "%s", importer.NoRoom)
+// errStagingFull returns the refusal of points for which there is no room. A program of format 4 knows it by its text.
+func errStagingFull(format cluster.Format) error {
+	code := rpc.NoRoom
+	if format < cluster.FormatNoRoom {
+		code = rpc.Overloaded
+	}
+	return rpc.Errorf(code, "the store has no room for more staged points; commit what is staged, or send smaller pieces")
+}
 
 // pieceStage says how far a stagedPiece has come.
 type pieceStage int
@@ -167,7 +175,7 @@ func (g *staging) extend(m *machine, id importer.PieceID, has, fits func(*staged
 	for !fits(&was) || p == nil && !g.makeSlot() {
 		spares := g.sparesBut(p)
 		if len(spares) == 0 {
-			return errStagingFull
+			return errStagingFull(g.store.agent.View().Format)
 		}
 		g.remove(func(other *stagedPiece) bool { return other == spares[0] })
 	}

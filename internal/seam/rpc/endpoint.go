@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -76,13 +75,20 @@ func (e *Endpoint) refusal(header Header) error {
 	case header.Cluster == 0:
 		return Errorf(Unavailable, "this node has not joined the cluster of %s", e.Addr())
 	}
-	return Errorf(Unavailable, "%s%s", e.Addr(), strangerText)
+	return Errorf(Unavailable, "%s belongs to another cluster, or to another copy of this one", e.Addr())
 }
 
-const strangerText = " belongs to another cluster, or to another copy of this one"
+// FromStranger reports whether a call was refused by a node that has joined another cluster.
+func FromStranger(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.stranger
+}
 
-// FromStranger reports whether a call was refused because the two nodes have joined different clusters.
-func FromStranger(err error) bool { return err != nil && strings.HasSuffix(err.Error(), strangerText) }
+// Answered reports whether an error is the other node's own answer.
+func Answered(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.answered
+}
 
 // NoListener reports whether a call failed because the machine at its address said that nothing listens there. An answer that
 // tells of another refused connection does not count, since its sender has got the call.
@@ -251,7 +257,9 @@ func (r *receiver) Receive(from string, header Header, body []byte) {
 	case header.Role != Answer:
 		e.deliver(&Request{From: from, Body: body, header: header})
 	case header.Code != 0:
-		e.finish(header.Call, header.Sender, nil, &Error{Code: header.Code, Detail: string(body)})
+		own := e.cluster.Load()
+		stranger := own != 0 && header.Cluster != 0 && header.Cluster != own
+		e.finish(header.Call, header.Sender, nil, &Error{Code: header.Code, Detail: string(body), answered: true, stranger: stranger})
 	default:
 		e.finish(header.Call, header.Sender, body, nil)
 	}

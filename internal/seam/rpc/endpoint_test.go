@@ -43,12 +43,25 @@ func TestErrorsReachTheCallerWithTheirCodes(t *testing.T) {
 		rpc.HandleJSON(b, rpc.KindPlan, func(_ string, i int) (int, error) { return 0, cases[i].sent })
 		for i, c := range cases {
 			_, err := rpc.CallJSON[int](a, "b", rpc.KindPlan, time.Second, i)
-			if got, ok := errors.AsType[*rpc.Error](err); !ok || *got != c.want {
+			if got, ok := errors.AsType[*rpc.Error](err); !ok || got.Code != c.want.Code || got.Detail != c.want.Detail || !rpc.Answered(err) {
 				t.Errorf("%v arrived as %#v", c.sent, err)
 			}
 		}
 		if _, err := rpc.CallJSON[int](a, "b", rpc.KindPlan, time.Second, "text"); rpc.CodeOf(err) != rpc.Invalid {
 			t.Errorf("with a request of the wrong type: %v", err)
+		}
+	})
+}
+
+func TestOnlyAnotherClustersOwnRefusalIsFromAStranger(t *testing.T) {
+	simulate(t, func(_ *sim.World, _ *sim.Process, a, b *rpc.Endpoint) {
+		a.Join(1)
+		b.Join(2)
+		_, refusal := a.Call("b", rpc.KindPlan, time.Second)
+		b.Join(1)
+		b.Handle(rpc.KindPlan, func(r *rpc.Request) { r.Reply(nil, refusal) })
+		if _, passedOn := a.Call("b", rpc.KindPlan, time.Second); !rpc.FromStranger(refusal) || rpc.FromStranger(passedOn) {
+			t.Errorf("the refusal is %#v, and %#v once a member has passed it on", refusal, passedOn)
 		}
 	})
 }

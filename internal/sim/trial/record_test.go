@@ -414,3 +414,25 @@ func TestAnAttemptAtASchemeThatArrivesAfterItsWithdrawalDoesNothing(test *testin
 		t.check("another call", order(rpc.KindChange, late))
 	})
 }
+
+func TestAnImportBlamesTheColdStoreThatHoldsItUp(test *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, time.Minute} {
+		play(test, controlApart(3), func(t *trial) {
+			router := t.with(cluster.Router)[0]
+			begin := func() error {
+				_, err := router.node.Edits.Begin(cluster.EditRequest{RequestID: "import", Kind: cluster.EditImport})
+				return err
+			}
+			t.Sleep(3 * time.Second)
+			t.cold.Failure, t.cold.MaxDelay = 1, delay
+			for range 3 {
+				if text := fmt.Sprint(t.ask(router, begin)); !strings.Contains(text, "cold store") || strings.Contains(text, "control group") {
+					test.Errorf("with a delay of %v, the import gets %s", delay, text)
+				}
+			}
+			t.cold.Failure, t.cold.MaxDelay = 0, sim.FairBucketDelay
+			t.Sleep(time.Second)
+			t.check("the import", t.ask(router, begin))
+		})
+	}
+}
