@@ -15,6 +15,8 @@ type Tally struct {
 	Frames, Packets, Bytes int
 	// PacketsOf counts each packet under the kind of its first frame.
 	PacketsOf map[rpc.Kind]int
+	// Details counts them again under what the census's describe says of that frame, if anything.
+	Details map[string]int
 	// Peers has the addresses at the other ends.
 	Peers map[string]bool
 	// Busy is the time in which the machine's Core was not idle, and Own the part of that which its process had.
@@ -29,24 +31,28 @@ func (t *Tally) Add(other Tally) {
 	for kind, packets := range other.PacketsOf {
 		t.PacketsOf[kind] += packets
 	}
+	for detail, packets := range other.Details {
+		t.Details[detail] += packets
+	}
 	maps.Copy(t.Peers, other.Peers)
 }
 
 func (t *Tally) makeMaps() {
 	if t.Peers == nil {
-		t.PacketsOf, t.Peers = map[rpc.Kind]int{}, map[string]bool{}
+		t.PacketsOf, t.Details, t.Peers = map[rpc.Kind]int{}, map[string]int{}, map[string]bool{}
 	}
 }
 
 // census is a machine's Tally for each second.
 type census struct {
-	seconds []Tally
-	present Tally
+	seconds  []Tally
+	present  Tally
+	describe func(kind rpc.Kind, body []byte) string
 }
 
-// StartCensus has the machine keep a Tally for each second from now on.
-func (m *Machine) StartCensus() {
-	c := new(census)
+// StartCensus has the machine keep a Tally for each second from now on. describe may be nil.
+func (m *Machine) StartCensus(describe func(kind rpc.Kind, body []byte) string) {
+	c := &census{describe: describe}
 	m.census = c
 	var endSecond func()
 	var idle, own time.Duration
@@ -68,7 +74,8 @@ func (m *Machine) StartCensus() {
 func (m *Machine) Census() []Tally { return m.census.seconds }
 
 // account counts a frame that the process sends or receives, and charges for it.
-func (p *Process) account(peer string, kind rpc.Kind, size int, sending, inOwnPacket bool) {
+func (p *Process) account(peer string, kind rpc.Kind, body []byte, sending, inOwnPacket bool) {
+	size := len(body)
 	p.chargeFrame(kind, size, sending, inOwnPacket)
 	if p.machine.census == nil {
 		return
@@ -79,5 +86,8 @@ func (p *Process) account(peer string, kind rpc.Kind, size int, sending, inOwnPa
 	if inOwnPacket {
 		t.Packets++
 		t.PacketsOf[kind]++
+	}
+	if describe := p.machine.census.describe; inOwnPacket && describe != nil {
+		t.Details[describe(kind, body)]++
 	}
 }

@@ -9,7 +9,10 @@ import (
 	"strings"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -125,6 +128,9 @@ func (p phase) String() string {
 		}
 		most, where := p.mostPackets(hosts...)
 		fmt.Fprintf(&out, "  %-7s busy %3.0f%% (most %3.0f%%), peers <= %d, mean %s\n", role, 100*p.busy(hosts...), 100*busiest, peers, describeTraffic(sum, each))
+		if sum.PacketsOf[rpc.KindRaft] > 0 {
+			fmt.Fprintf(&out, "          of raft: %s\n", describeDetails(sum, each))
+		}
 		fmt.Fprintf(&out, "          worst %s (%s)\n", describeTraffic(most, 1), where)
 	}
 	return out.String()
@@ -135,6 +141,42 @@ var kindNames = map[rpc.Kind]string{
 	rpc.KindFreshView: "fresh view", rpc.KindReport: "report", rpc.KindPledge: "pledge", rpc.KindPledges: "pledges", rpc.KindRelayed: "relay",
 	rpc.KindPassReport: "pass report", rpc.KindReports: "reports", rpc.KindProbe: "probe", rpc.KindDetour: "detour", rpc.KindWitness: "witness",
 	rpc.KindPledgeDetour: "pledge detour", rpc.KindDeposit: "deposit", rpc.KindProof: "proof", rpc.KindLeader: "leader", rpc.KindConfirm: "confirm",
+}
+
+// describeFrame says what the first message of a frame of Raft's is for. docs/formats/consensus.md has the layout.
+func describeFrame(kind rpc.Kind, body []byte) string {
+	if kind != rpc.KindRaft {
+		return ""
+	}
+	const typeAt, entriesAt = 6, 15
+	var numbers [entriesAt + 2]uint64 // If there is no entry, the last is the size of the context.
+	r := varint.Reader{Rest: body}
+	for i := range numbers {
+		numbers[i] = r.Uint()
+	}
+	switch message := pb.MessageType(numbers[typeAt]); {
+	case message == pb.MsgApp && numbers[entriesAt] > 0:
+		return "entries"
+	case message == pb.MsgApp:
+		return "empty appends"
+	case message == pb.MsgAppResp:
+		return "acknowledgments"
+	case message != pb.MsgHeartbeat && message != pb.MsgHeartbeatResp:
+		return "others"
+	case numbers[entriesAt+1] > 0:
+		return "confirmations of reads"
+	}
+	return "heartbeats"
+}
+
+func describeDetails(t sim.Tally, seconds int) string {
+	var parts []string
+	for _, detail := range slices.Sorted(maps.Keys(t.Details)) {
+		if rate := t.Details[detail] / seconds; detail != "" && rate > 0 {
+			parts = append(parts, fmt.Sprint(detail, " ", rate))
+		}
+	}
+	return strings.Join(parts, ", ")
 }
 
 // describeTraffic shows a tally of some seconds as a rate, with the kinds that had most of its packets.

@@ -77,7 +77,7 @@ func newBusySite(w *sim.World, plan busyPlan, log io.Writer) *busySite {
 	b.logged.Reset()
 	b.began, b.routerHosts = b.Elapsed(), b.with(cluster.Router)
 	for _, h := range b.hosts {
-		h.machine.StartCensus()
+		h.machine.StartCensus(describeFrame)
 		if core := h.machine.Core; core != nil {
 			draw := b.Random.Float64() // Most hosts lose little, and a few lose much.
 			core.Costs, core.Stolen = b.costs(h), plan.stolen*(0.25+0.75*draw*draw)
