@@ -53,7 +53,7 @@ func TestACensusCountsPacketsAndTheirCost(t *testing.T) {
 	run(t, 1, func(w *sim.World) {
 		m := w.NewMachine("b")
 		m.AddCore().Packet = time.Millisecond
-		m.StartCensus()
+		m.StartCensus(nil)
 		p, sender := m.Boot(), rpc.NewEndpoint(w, w.Network())
 		rpc.NewEndpoint(p, p.Network()).Handle(rpc.KindRaft, func(*rpc.Request) {})
 		for range 10 {

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -38,6 +39,8 @@ type busyPlan struct {
 	lump int
 	// stolen is the largest share of its time that a host loses. The least is a quarter of that.
 	stolen float64
+	// burst, if set, is the mean length of the times that it loses.
+	burst time.Duration
 }
 
 // busySite is a cluster under load, whose machines keep a census.
@@ -81,6 +84,7 @@ func newBusySite(w *sim.World, plan busyPlan, log io.Writer) *busySite {
 		if core := h.machine.Core; core != nil {
 			draw := b.Random.Float64() // Most hosts lose little, and a few lose much.
 			core.Costs, core.Stolen = b.costs(h), plan.stolen*(0.25+0.75*draw*draw)
+			core.Burst = cmp.Or(plan.burst, core.Burst)
 		}
 	}
 	b.startLoad()
