@@ -48,6 +48,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 
 | Entry | Question |
 |---|---|
+| [earlier-figures](earlier-figures.md) | What did earlier releases measure, that has not been measured again? |
 | [added-fields](added-fields.md) | Adding fields to a running cluster |
 | [batched-reads](batched-reads.md) | How should a query read pages that are not cached? |
 | [block-costs](block-costs.md) | What a point costs in blocks, and what reading it costs |

@@ -85,7 +85,7 @@ a few points, which brought the first figure to 100 ms. That flood needs no memo
 
 ## At the fleet's size
 
-[The benchmarks](../docs/benchmarks.md#a-backlog) have 40 million meters with a backlog of 20 minutes. Before the new open window it ran at 4.0, 4.6 and 4.8 million points a second, so that and the two changes below made no clear difference.
+[The benchmarks](earlier-figures.md#a-backlog) have 40 million meters with a backlog of 20 minutes. Before the new open window it ran at 4.0, 4.6 and 4.8 million points a second, so that and the two changes below made no clear difference.
 My first six runs had a second cluster on the same disk. They gave 2.9 to 3.5 million, with live p99s of 376 to 1,066 ms, so a backlog yields the processor and probably not the disk.
 In 2 of the 12 runs the audit failed, since a replica was still catching up.
 

@@ -72,7 +72,7 @@ Those costs would not matter to a full group, but no full group has been copied.
 
 Three runs of `tools/failover/table.sh` at `6bf61875`, with four clusters side by side on 32 cores. The host held the processors back for 29, 6 and 29 s in all. Data was in memory.
 `465f08aa` and `ffe45d9b` later changed how a returning follower is paced, and the table was not taken again.
-[Benchmarks](../docs/benchmarks.md#failover-and-repair) has the longest writes. All ten audits that finished were clean.
+[Benchmarks](earlier-figures.md#failover-and-repair) has the longest writes. All ten audits that finished were clean.
 
 Each cluster met four or six faults in a row, to fit the time. That was a mistake for the last four: one bad fault spoiled those after it, and a run that timed out lost all its figures.
 Those four ran with a change of scheme every 5 s, which by itself made no window late.
