@@ -70,6 +70,7 @@ type Answer struct {
 	decoded int
 	// few is set if the caller wants only the first few rows. The answer then stays small, and reads nothing ahead.
 	few, large bool
+	leastSize  size // whatever the guess
 	// Time is divided among streams at multiples of grain.
 	grain      int64
 	unfinished int // how many streams had more to fetch after their first pages

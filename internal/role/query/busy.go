@@ -7,12 +7,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-const (
-	// These bound the gap between a router's calls to a group that has no room. Below the least, calls are not spaced.
-	leastGap, firstGap, longestGap = time.Millisecond, 10 * time.Millisecond, 500 * time.Millisecond
-	// maxSpaced is how many calls may wait for one group's gaps. A further one fails at once.
-	maxSpaced = 256
-)
+// These bound the gap between a router's calls to a group that has no room. Below the least, calls are not spaced.
+const leastGap, firstGap, longestGap = time.Millisecond, 10 * time.Millisecond, 500 * time.Millisecond
 
 // callClass is the calls of one class to one group.
 type callClass struct {
@@ -30,7 +26,6 @@ type gaps struct {
 type gap struct {
 	length        time.Duration
 	next, widened time.Duration // when a call may go, and when the length last grew
-	waiting       int
 }
 
 // try returns 0 if a call may go now, and otherwise the least that it must wait.
@@ -46,14 +41,6 @@ func (g *gaps) try(l callClass, now time.Duration) time.Duration {
 		s.next = now + s.length
 		return 0
 	}
-}
-
-// queue counts calls that begin or cease to wait, and reports whether there is room for them. The class must have had a refusal.
-func (g *gaps) queue(l callClass, calls int) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.byClass[l].waiting += calls
-	return g.byClass[l].waiting <= maxSpaced
 }
 
 // refused doubles a class's gap after a refusal, unless the refused call was sent before the gap last grew.

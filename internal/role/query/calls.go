@@ -27,8 +27,10 @@ const (
 // calls makes one answer's calls for pages, and withdraws those that are open when the answer ends.
 type calls struct {
 	*Reader
-	// answered is called when a store has given a page, or has said that it is at work on one.
+	// answered is called when a store has given a page.
 	answered func()
+	// queued counts the open calls whose stores have said that they are busy, and so will get to them.
+	queued atomic.Int64
 	// arrivals counts the pages that have come.
 	arrivals atomic.Int64
 	// dispensable is set if the answer only serves another, which can do without it.
@@ -45,26 +47,27 @@ type openCall struct {
 }
 
 // page returns a page, and how long ago its store took the call. It asks again while the page is pending, and while the store has no
-// place for it. A large answer waits for as long as the query may take.
+// place for it. A store that is only busy is waited for as long as the query may take.
 func (c *calls) page(group timeline.GroupID, s priority, request []byte, query sched.Deadline) (reply []byte, took time.Duration, err error) {
-	call, l, taken := openCall{group, c.rt.Rand()}, callClass{group, s.class}, c.rt.Elapsed()
-	c.silences.called(askee{group, s.needsBucket()}, taken)
+	call, l, asked := openCall{group, c.rt.Rand()}, callClass{group, s.class}, askee{group, s.needsBucket()}
+	c.silences.called(asked, c.rt.Elapsed())
+	queued := false
+	noteQueued := func() {
+		if !queued {
+			queued = true
+			c.countQueued(asked, 1)
+		}
+	}
 	defer func() {
 		code := rpc.CodeOf(err)
-		c.silences.returned(askee{group, s.needsBucket()}, code != rpc.Unavailable && code != rpc.Overloaded)
+		c.silences.returned(asked, code != rpc.Unavailable && code != rpc.Overloaded)
+		if queued {
+			c.countQueued(asked, -1)
+		}
 	}()
-	forPlace, forPage := query, query
-	if !s.large {
-		forPlace = sched.After(c.rt, min(pageTimeout, query.Left()))
-		forPage = forPlace
-	}
-	// A small cold call keeps its place while the bucket answers, so a burst of those takes longer to pass.
-	if s.spent == 0 && !s.large && !s.cold {
-		forPlace = sched.After(c.rt, min(admissionTimeout, query.Left()))
-	}
-	for err = errFull; c.awaitGap(l, forPlace); {
-		taken = c.rt.Elapsed()
-		reply, err = c.attempt(call, [][]byte{encodeEnvelope(call.id, s), request}, min(c.firstSilence(group), forPage.Left()), query)
+	for err = errFull; c.awaitGap(l, query, noteQueued); noteQueued() {
+		taken := c.rt.Elapsed()
+		reply, err = c.attempt(call, [][]byte{encodeEnvelope(call.id, s), request}, query, noteQueued)
 		if rpc.CodeOf(err) != rpc.Overloaded {
 			c.gaps.served(l)
 			return reply, c.rt.Elapsed() - taken, err
@@ -72,6 +75,11 @@ func (c *calls) page(group timeline.GroupID, s priority, request []byte, query s
 		c.gaps.refused(l, taken, c.rt.Elapsed())
 	}
 	return nil, 0, err
+}
+
+func (c *calls) countQueued(group askee, calls int) {
+	c.queued.Add(int64(calls))
+	c.silences.countQueued(group, calls)
 }
 
 // firstSilence returns how long a group may take to show that it has a call.
@@ -100,13 +108,13 @@ func patienceWith(view *cluster.View, group timeline.GroupID) time.Duration {
 }
 
 // attempt repeats a call for as long as its store says that the page is pending, or a slow link explains the store's silence.
-func (c *calls) attempt(call openCall, message [][]byte, timeout time.Duration, query sched.Deadline) ([]byte, error) {
+func (c *calls) attempt(call openCall, message [][]byte, query sched.Deadline, pending func()) ([]byte, error) {
 	if !c.begin(call) {
 		return nil, errAbandoned
 	}
-	for ; ; timeout = min(pageTimeout, query.Left()) {
+	for kind, timeout := rpc.KindQuery, min(c.firstSilence(call.group), query.Left()); ; timeout = min(pageTimeout, query.Left()) {
 		sent, congested, arrivals := c.rt.Elapsed(), c.agent.Congested(), c.arrivals.Load()
-		reply, err := c.agent.CallGroup(call.group, rpc.KindQuery, timeout, message...)
+		reply, err := c.agent.CallGroup(call.group, kind, timeout, message...)
 		if err == nil {
 			c.answered()
 		}
@@ -121,20 +129,17 @@ func (c *calls) attempt(call openCall, message [][]byte, timeout time.Duration, 
 		if query.Left() <= 0 || c.hasEnded() {
 			return nil, errAbandoned
 		}
+		if kind = rpc.KindQuery; !crowdedOut {
+			kind = rpc.KindQueryAgain
+			pending()
+		}
 	}
 }
 
-// awaitGap waits, sending nothing, until the call may go, and reports whether that came in time.
-func (c *calls) awaitGap(l callClass, patience sched.Deadline) bool {
-	wait := c.gaps.try(l, c.rt.Elapsed())
-	if wait == 0 {
-		return true
-	}
-	// A large answer is not given up half-way. Its memory bounds how many there are.
-	room := c.gaps.queue(l, 1) || l.class.large
-	defer c.gaps.queue(l, -1)
-	for ; wait > 0; wait = c.gaps.try(l, c.rt.Elapsed()) {
-		if !room || patience.Left() < wait+longestGap || c.hasEnded() {
+// awaitGap waits, sending nothing, until the call may go, and reports whether the query still wants it. It calls waits first, if it has to.
+func (c *calls) awaitGap(l callClass, query sched.Deadline, waits func()) bool {
+	for wait := c.gaps.try(l, c.rt.Elapsed()); wait > 0; wait = c.gaps.try(l, c.rt.Elapsed()) {
+		if waits(); query.Left() < wait+longestGap || c.hasEnded() {
 			return false
 		}
 		sched.Sleep(c.rt, wait+time.Duration(c.rt.Rand()%uint64(pollInterval)))

@@ -52,13 +52,13 @@ func (s *coldScan) wait(read func()) { s.reader.Load().awaitCold(read) }
 // readAheadNeed is how much read-ahead a scan needs and how much it can use.
 type readAheadNeed struct {
 	least, most int
-	many        bool // the call takes turns, so it may hold its memory for long
+	many        bool // the call reads many meters, so it may hold its memory for long
 }
 
 // awaitFetch has the call that read the scan last pay for a read, which may be one ahead for the next page.
 func (s *coldScan) awaitFetch(bytes int64) { s.payer.Load().awaitFetch(bytes) }
 
-// readAhead is the memory of the cold scans of queries for a few meters, or of the calls that take turns.
+// readAhead is the memory of the cold scans of queries for a few meters, or of those for many.
 type readAhead struct {
 	queue
 	budget  *admit.Budget
@@ -243,7 +243,7 @@ func (p *pager) storedPerRow() int {
 
 // readAheadNeed returns how much read-ahead the page's cold scan needs, and can use, to read sel.
 func (p *pager) readAheadNeed(sel point.Selector) readAheadNeed {
-	a := readAheadNeed{least: max(1, p.src.ColdReadAhead(sel)), most: mostReadAhead, many: p.envelope.takesTurns()}
+	a := readAheadNeed{least: max(1, p.src.ColdReadAhead(sel)), most: mostReadAhead, many: p.envelope.readsMany()}
 	if listed := len(p.req.sel.Meters); listed > 0 {
 		a.most = min(a.most, 2*listed*a.least)
 	} else if p.req.resume.meter == "" {

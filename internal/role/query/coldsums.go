@@ -34,7 +34,7 @@ func (p *pager) sumCold(sel, cold point.Selector) (*block.Sums, error) {
 
 func (p *pager) addUpCold(cold point.Selector) (sums *block.Sums, err error) {
 	p.awaitCold(func() {
-		err = p.coldScans.grant(p.cold, readAheadNeed{firstReadAhead, mostReadAhead, p.envelope.takesTurns()}, p.Call)
+		err = p.coldScans.grant(p.cold, readAheadNeed{firstReadAhead, mostReadAhead, p.envelope.readsMany()}, p.Call)
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"fmt"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
@@ -29,6 +31,15 @@ func (s *Server) LimitChosen(most int) { s.maxChosen = most }
 func SmallCall(id uint64) []byte {
 	e, _ := decodeEnvelope(LargeCall(id, 0))
 	return append(encodeEnvelope(id, priority{}), e.body...)
+}
+
+// ListCall is SmallCall for a list of so many meters.
+func ListCall(id uint64, meters int) []byte {
+	req := request{sel: point.Selector{To: 1, Fields: 3}, pageBytes: 1, work: 1}
+	for i := range meters {
+		req.sel.Meters = append(req.sel.Meters, fmt.Sprintf("serial-%08d", i))
+	}
+	return append(encodeEnvelope(id, priority{class: class{list: true}}), req.encode()...)
 }
 
 // PageWithMoreNotices is one that says that notices remain.

@@ -238,6 +238,9 @@ func (f *fetcher) take(p *pages) (next fetched, some bool, err error) {
 		if err := cmp.Or(f.answer.interrupted(), err); err != nil || settled {
 			return next, some, err
 		}
+		if f.answer.calls.queued.Load() > 0 {
+			f.answer.noteProgress()
+		}
 		f.answer.job.Aside(func() { f.signal.Wait(pollInterval) })
 	}
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
@@ -11,13 +12,12 @@ import (
 )
 
 // A query is admitted with only the memory that it needs to get on. It grows as its rows require, and a large one borrows more to
-// read ahead, which it repays page by page. A large query that finds no room waits its turn, before any store has worked for it.
+// read ahead, which it repays page by page. A query that finds no room waits its turn, before any store has worked for it.
 
 const (
 	// mostStreamMemory is the most that one answer takes for its streams, and mostAhead the most that it borrows.
 	mostStreamMemory, mostAhead = 64 << 20, 96 << 20
-	// admissionTimeout is how long a small query waits for memory. A large one waits for as long as those that hold it get on, and is
-	// refused once they have stood still that long.
+	// A query waits for memory for as long as those that hold it get on, and is refused once they have stood still for admissionTimeout.
 	admissionTimeout = 2 * time.Second
 	// spareBytes is what a query has for Reserve from the start, and growthStep the least that it takes beyond that.
 	spareBytes, growthStep = 128 << 10, 1 << 20
@@ -84,22 +84,18 @@ func (a *Answer) needsBucket() bool { return a.mayBeCold || a.readsLabels() }
 // A patience says how long a query waits for memory.
 type patience struct {
 	by sched.Deadline
-	// progress, if set, renews the deadline whenever it grows.
-	progress func() int64
+	// progress renews the deadline whenever it grows.
+	progress *atomic.Int64
 	seen     int64
 }
 
-func (a *Answer) forAMoment(wait time.Duration) *patience {
-	return &patience{by: sched.After(a.reader.rt, wait)}
-}
-
-func (a *Answer) inTurn(progress func() int64) *patience {
-	return &patience{by: sched.After(a.reader.rt, admissionTimeout), progress: progress, seen: progress()}
+func (a *Answer) inTurn(progress *atomic.Int64) *patience {
+	return &patience{by: sched.After(a.reader.rt, admissionTimeout), progress: progress, seen: progress.Load()}
 }
 
 // bear returns why the answer should stop waiting, if it should.
 func (a *Answer) bear(p *patience) error {
-	if p.progress != nil && p.progress() != p.seen {
+	if p.progress.Load() != p.seen {
 		*p = *a.inTurn(p.progress)
 	}
 	if p.by.Left() <= 0 || a.deadline.Left() <= 0 {
@@ -130,7 +126,7 @@ func (a *Answer) beginIn(from *share, bytes int, p *patience) error {
 // beginSmall takes the memory for the first pages of n streams.
 func (a *Answer) beginSmall(n, pageBytes int, size size) error {
 	bytes := a.streamBytes(n, n*pageBytes) + a.runBytes()
-	if err := a.beginIn(a.shareFor(size), bytes+spareBytes, a.forAMoment(admissionTimeout)); err != nil {
+	if err := a.beginIn(a.shareFor(size), bytes+spareBytes, a.inTurn(&a.shareFor(size).progress)); err != nil {
 		return err
 	}
 	a.held.streams = bytes
@@ -196,7 +192,7 @@ func (a *Answer) grow(bytes int) (lacking int) {
 // that it may ever need. Whoever has that ends without waiting again, and frees its memory for the rest.
 func (a *Answer) awaitGrowth() error {
 	s := a.reader.shares
-	request, p := s.whole.Ask(ownerOf(a.ctx), int64(s.perQuery)), a.inTurn(s.growth.progress.Load)
+	request, p := s.whole.Ask(ownerOf(a.ctx), int64(s.perQuery)), a.inTurn(&s.growth.progress)
 	for !request.Wait(pollInterval) {
 		if err := a.bear(p); (err != nil || a.grow(0) == 0) && !request.Withdraw() {
 			return err

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -25,8 +26,10 @@ const (
 )
 
 var (
-	errMoving  = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
-	errOldView = rpc.Errorf(rpc.Unavailable, "this router has not heard of the cluster's new fields or its backdated scheme yet; ask again")
+	// errOutgrown has a query begin again as a large one, which waits its turn with nothing in hand.
+	errOutgrown = errors.New("the query is not small")
+	errMoving   = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
+	errOldView  = rpc.Errorf(rpc.Unavailable, "this router has not heard of the cluster's new fields or its backdated scheme yet; ask again")
 )
 
 func edgesFor(q *plan.Plan, view *cluster.View) edges {
@@ -88,6 +91,7 @@ func (r *Reader) open(ctx context.Context, q plan.Plan, p program) (*Answer, err
 		return nil, err
 	}
 	summary, _ := q.Reduce.(plan.Summary)
+	leastSize := small
 	for range maxAttempts {
 		extent, err := extentFor(&q, known, grain)
 		if err != nil {
@@ -95,7 +99,7 @@ func (r *Reader) open(ctx context.Context, q plan.Plan, p program) (*Answer, err
 		}
 		a := &Answer{
 			Extent: extent, plan: q, program: p, Fields: kept(nil, view.Settings.Fields, q.Skip),
-			reader: r, ctx: ctx, deadline: deadline, grain: grain, edges: known,
+			reader: r, ctx: ctx, deadline: deadline, grain: grain, edges: known, leastSize: leastSize,
 		}
 		a.describeFigures()
 		a.Begins = max(a.From, a.RetainedFrom)
@@ -121,7 +125,9 @@ func (r *Reader) open(ctx context.Context, q plan.Plan, p program) (*Answer, err
 			}
 		}
 		a.Close()
-		if err != nil {
+		if errors.Is(err, errOutgrown) {
+			leastSize = middling
+		} else if err != nil {
 			return nil, err
 		}
 		for _, s := range streams {
@@ -222,13 +228,13 @@ func (a *Answer) admit(req *request, groups int, q plan.Plan) error {
 	if a.few = q.Wanted > 0 && q.Wanted*wantedRowBytes <= smallPageBytes; !a.few && !req.survey.narrows() {
 		size = guessSize(req.op, scanned, a.partitions, a.began)
 	}
-	if size == bulk && q.RefuseBulk {
+	if size = max(size, a.leastSize); size == bulk && q.RefuseBulk {
 		return ErrBulk
 	}
 	req.work, a.held.expected = smallWork, q.Memory
 	if size >= middling {
 		req.pageBytes = min(a.reader.pageBytes, max(leastPageBytes, firstWindow/groups))
-		return a.becomeLarge(groups, size, a.inTurn(a.shareFor(size).progress.Load))
+		return a.becomeLarge(groups, size, a.inTurn(&a.shareFor(size).progress))
 	}
 	req.pageBytes = min(a.reader.pageBytes, smallPageBytes, max(minPageBytes, maxPageBytes/groups))
 	if a.few {
@@ -306,15 +312,18 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 }
 
 // widen makes the answer large, because some of its streams are unfinished after their first pages. It keeps those
-// pages while it waits for memory, unless waiting queries hold too much of what small ones need.
+// pages while it waits for memory, unless waiting queries hold too much of what small ones need. It then fails with errOutgrown.
 func (a *Answer) widen(streams, unfinished int) error {
 	if !a.large {
-		patience := a.inTurn(a.shareFor(middling).progress.Load)
-		if !a.reader.silences.hold(a.held.start) {
-			patience = a.forAMoment(0)
-		}
+		patience := a.inTurn(&a.shareFor(middling).progress)
+		mayWait := a.reader.silences.hold(a.held.start)
 		defer a.reader.silences.hold(-a.held.start)
-		if err := a.becomeLarge(streams, middling, patience); err != nil {
+		if !mayWait {
+			patience.by = sched.After(a.reader.rt, 0)
+		}
+		if err := a.becomeLarge(streams, middling, patience); err != nil && !a.large && !mayWait {
+			return errOutgrown
+		} else if err != nil {
 			return err
 		}
 	}

@@ -141,10 +141,8 @@ func (p *pager) awaitCold(read func()) {
 		read()
 		return
 	}
-	if p.turns != nil {
-		p.turns.inBucket.Add(1)
-		defer p.turns.inBucket.Add(-1)
-	}
+	p.turns.inBucket.Add(1)
+	defer p.turns.inBucket.Add(-1)
 	p.await(func() {
 		defer p.inBucket.Store(false)
 		read()

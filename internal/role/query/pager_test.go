@@ -44,7 +44,7 @@ func (m *tardyMeter) Next() (piece *point.Series, _ error) {
 
 func TestAPageThatIsLateBeforeItsFirstRowStillMovesOn(t *testing.T) {
 	meter := &tardyMeter{stored: []int64{10, 20, 30}}
-	maker := pageMaker{Call: &Call{Server: NewServer(meter, nil)}, pageScratch: new(pageScratch), src: meter}
+	maker := pageMaker{Call: &Call{Server: NewServer(meter, nil), turns: newTurns(1)}, pageScratch: new(pageScratch), src: meter}
 	req := &request{op: opReadings, sel: point.Selector{To: 100, Fields: 1}, pageBytes: maxPageBytes, work: largeWork, large: true}
 	for _, step := range [][2]position{{{"a", 0}, {"a", 20}}, {{"a", 20}, {"a", 30}}, {{"a", 30}, {}}} {
 		req.resume = step[0]

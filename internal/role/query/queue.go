@@ -10,18 +10,20 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// queuePoll is how soon a task in a queue notices that its page is no longer wanted.
-const queuePoll = 500 * time.Millisecond
-
-// A queue makes tasks take something in order of their places. The zero queue is ready for use.
+// A queue makes tasks take something in order of their places. Thousands may wait, so none wakes without a cause. The zero queue is
+// ready for use.
 type queue struct {
+	// poll, if set, is how often the first waiter tries again, for things that can come free with no call of changed.
+	poll time.Duration
+
 	mu      sync.Mutex
-	waiters []waiter
+	waiters []*waiter
 }
 
 type waiter struct {
-	place  int64
-	signal sched.Signal
+	place   int64
+	signal  sched.Signal
+	stopped func() error
 }
 
 // await returns once take has succeeded, or stopped has failed. Only the waiter with the lowest place calls take, under
@@ -32,22 +34,25 @@ func (q *queue) await(rt sched.Runtime, place int64, take func() bool, stopped f
 	if len(q.waiters) == 0 && take() {
 		return nil
 	}
-	w := waiter{place, rt.NewSignal()}
-	i, _ := slices.BinarySearchFunc(q.waiters, place, func(other waiter, place int64) int { return cmp.Or(cmp.Compare(other.place, place), -1) })
+	w := &waiter{place, rt.NewSignal(), stopped}
+	i, _ := slices.BinarySearchFunc(q.waiters, place, func(other *waiter, place int64) int { return cmp.Or(cmp.Compare(other.place, place), -1) })
 	q.waiters = slices.Insert(q.waiters, i, w)
-	for err == nil && (q.waiters[0] != w || !take()) {
+	for err = stopped(); err == nil && (q.waiters[0] != w || !take()); err = stopped() {
 		q.sleep(w)
-		err = stopped()
 	}
-	q.waiters = slices.DeleteFunc(q.waiters, func(other waiter) bool { return other == w })
+	q.waiters = slices.DeleteFunc(q.waiters, func(other *waiter) bool { return other == w })
 	q.wakeFirst()
 	return err
 }
 
-func (q *queue) sleep(w waiter) {
+func (q *queue) sleep(w *waiter) {
+	timeout := sched.Forever
+	if q.poll > 0 && q.waiters[0] == w {
+		timeout = q.poll
+	}
 	q.mu.Unlock()
 	defer q.mu.Lock() // the simulator ends a task by unwinding it
-	w.signal.Wait(queuePoll)
+	w.signal.Wait(timeout)
 }
 
 func (q *queue) wakeFirst() {
@@ -61,6 +66,17 @@ func (q *queue) changed() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.wakeFirst()
+}
+
+// dismiss wakes the waiters that have been stopped.
+func (q *queue) dismiss() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, w := range q.waiters {
+		if w.stopped() != nil {
+			w.signal.Notify()
+		}
+	}
 }
 
 func (q *queue) length() int {

@@ -100,7 +100,7 @@ func blameLabels(err error) error {
 
 func (p *pager) fetchLabels(reads int, read func(int) error) (err error) {
 	p.awaitCold(func() {
-		for !p.labelTurns.Acquire(1, queuePoll) {
+		for !p.labelTurns.Acquire(1, tick) {
 			if err = p.unwanted(); err != nil {
 				return
 			}

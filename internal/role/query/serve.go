@@ -54,6 +54,7 @@ type pageMaker struct {
 
 // Serve returns the call's page. AwaitTurn must have succeeded.
 func (c *Call) Serve(src Source) ([]byte, error) {
+	defer c.endTurn()
 	req, err := decodeRequest(c.envelope.body)
 	if err != nil {
 		return nil, err
@@ -164,14 +165,16 @@ func (c *Call) awaitFetch(bytes int64) {
 
 // beginJob waits for a slice, whose rank follows from what the call's answer has cost so far. Any task may call it.
 func (c *Call) beginJob() *admit.Job {
-	// A list ranks behind any query for a few meters. Other stores have done most of a large answer's work.
-	const listTime, ownShare = time.Second, 8
+	// A list ranks behind a query for a few meters, and by the bytes that name its own. Other stores have done most of a large answer's work.
+	const listTime, byteTime, ownShare = 10 * time.Millisecond, 10 * time.Microsecond, 8
 	had := time.Duration(c.fetching.Load())
+	c.awaitedSlices.Add(1)
+	defer c.awaitedSlices.Add(-1)
 	switch e := c.envelope; {
 	case e.large:
 		return c.scheduler.BeginScan(had + time.Duration(min(e.spent, 1<<32))*workTime/ownShare)
 	case e.list:
-		return c.scheduler.BeginQuery(listTime)
+		return c.scheduler.BeginQuery(had + listTime + time.Duration(len(e.body))*byteTime)
 	}
 	return c.scheduler.BeginQuery(had)
 }

@@ -13,15 +13,18 @@ import (
 )
 
 const (
-	// A store holds maxCalls calls of each class, and half as many small cold ones. Lists and large answers that have begun take
-	// little until their turn, and are refused only at maxQueuedCalls.
-	maxCalls, maxQueuedCalls = 256, 2048
+	// A call takes little until its turn, so a store holds maxCalls of each class. Only maxFirstPages may begin large answers.
+	maxCalls, maxFirstPages = 2048, 256
+	// A store makes at most smallPages small pages of each class at once, and half as many cold ones.
+	smallPages = 256
 	// A store makes at most largePages pages of each class of large answers at once on each core, and as many of hot lists. A cold
 	// list mostly waits for the bucket, so it makes coldLists of those.
 	largePages, coldLists = 4, 8
 	// The queue of large answers favours those that have cost least. For each fourfold rise of its answer's work beyond smallWork, a page
 	// lets a whole queue of later ones pass, but at most mostRounds.
 	mostRounds = 2
+	// A list does the same for each doubling of its request beyond shortList bytes, which names about ten meters.
+	shortList, mostListRounds = 256, 4
 	// workTime is about what a unit of work takes.
 	workTime = 25 * time.Nanosecond
 	// A page may hold ownStepMemory of sums. What it needs beyond that comes from the memory that all pages share.
@@ -54,9 +57,9 @@ type Server struct {
 	mu      sync.Mutex
 	calls   []*Call       // those that a router may still ask about
 	running map[class]int // the calls that have not been finished
-	// turns bounds the lists and large pages that have begun. Each class has its own, since the cold store may hang.
+	// turns bounds the pages that have begun. Each class has its own, since the cold store may hang.
 	turns    map[class]*turns
-	arrivals int64 // of the calls that need a turn
+	arrivals int64
 	watching bool
 }
 
@@ -77,6 +80,7 @@ func (s *Server) Within(memory *admit.Memory) {
 	ahead := memory.Pages.Part("read_ahead", memory.Pages.FloorShare(), 0.6)
 	s.coldScans.few.budget = ahead.Part("few", ahead.FloorShare()/4, 1)
 	s.coldScans.many.budget = ahead.Part("many", 0, 0.75)
+	s.coldScans.few.poll, s.coldScans.many.poll = tick, tick
 	s.labelStore = newLabelStore(s.rt, memory.Caches)
 }
 
@@ -86,7 +90,7 @@ type Call struct {
 	envelope     envelope
 	admitted     time.Duration
 	place        int64  // its rank in any queue; the lowest goes first
-	turns        *turns // nil if it needs none
+	turns        *turns // of its class
 	askedWork    int    // what its request allows, before fairWork
 	hasTurn      bool
 	abandoned    atomic.Bool
@@ -124,7 +128,7 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 		s.mu.Unlock()
 		reply(known.page, known.err)
 	case known != nil:
-		known.replies, known.quietTicks = append(known.replies, reply), 0
+		known.replies, known.askedAt = append(known.replies, reply), s.rt.Elapsed()
 		s.mu.Unlock()
 	case s.running[e.class] >= e.mostCalls():
 		err = s.refusal(e.class)
@@ -138,11 +142,8 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 }
 
 func (s priority) mostCalls() int {
-	switch {
-	case s.list || s.large && s.spent > 0:
-		return maxQueuedCalls
-	case s.cold && !s.large:
-		return maxCalls / 2
+	if s.large && s.spent == 0 {
+		return maxFirstPages
 	}
 	return maxCalls
 }
@@ -162,11 +163,8 @@ func (s *Server) refusal(c class) error {
 // newCall registers an admitted call. The caller must hold the mutex.
 func (s *Server) newCall(e envelope, reply func([]byte, error)) *Call {
 	call := &Call{Server: s, envelope: e, admitted: s.rt.Elapsed(), replies: []func([]byte, error){reply}}
-	if e.takesTurns() {
-		s.arrivals++
-		rounds := min(bits.Len64(uint64(e.spent/smallWork))/2, mostRounds)
-		call.turns, call.place = s.turnsOf(e.class), s.arrivals+int64(rounds*s.running[e.class])
-	}
+	s.arrivals++
+	call.turns, call.place, call.askedAt = s.turnsOf(e.class), s.arrivals+int64(e.rounds()*s.running[e.class]), call.admitted
 	s.calls = append(s.calls, call)
 	s.running[e.class]++
 	if !s.watching {
@@ -176,18 +174,37 @@ func (s *Server) newCall(e envelope, reply func([]byte, error)) *Call {
 	return call
 }
 
-// takesTurns reports whether only a few such pages are made at once. Many that shared the processor would all end late, and hold
-// their buffers meanwhile.
-func (c class) takesTurns() bool { return c.large || c.list }
+// rounds returns how many whole queues of later calls may pass this one.
+func (e envelope) rounds() int {
+	switch {
+	case e.large:
+		return min(bits.Len64(uint64(e.spent/smallWork))/2, mostRounds)
+	case e.list:
+		return min(bits.Len(uint(len(e.body)/shortList)), mostListRounds)
+	}
+	return 0
+}
+
+// readsMany reports whether such a page is of many meters. Only a few of those are made at once, since many that shared the
+// processor would all end late, and hold their buffers meanwhile.
+func (c class) readsMany() bool { return c.large || c.list }
+
+func (c class) mostAtOnce(cores int) int {
+	switch {
+	case c.list && c.needsBucket() && !c.large:
+		return coldLists * max(2, cores)
+	case c.readsMany():
+		return largePages * max(2, cores)
+	case c.cold:
+		return smallPages / 2
+	}
+	return smallPages
+}
 
 // turnsOf needs the mutex.
 func (s *Server) turnsOf(c class) *turns {
 	if s.turns[c] == nil {
-		perCore := largePages
-		if c.needsBucket() && !c.large {
-			perCore = coldLists
-		}
-		s.turns[c] = newTurns(perCore * max(2, s.scheduler.Cores()))
+		s.turns[c] = newTurns(c.mostAtOnce(s.scheduler.Cores()))
 	}
 	return s.turns[c]
 }
@@ -196,13 +213,18 @@ func (s *Server) turnsOf(c class) *turns {
 func (s *Server) forget(c *Call) {
 	if i := slices.Index(s.calls, c); i >= 0 {
 		s.calls = slices.Delete(s.calls, i, i+1)
-		c.abandoned.Store(true)
+		if c.abandoned.Store(true); !c.done {
+			c.turns.dismiss()
+			s.coldScans.few.dismiss()
+			s.coldScans.many.dismiss()
+		}
 	}
 }
 
-// AwaitTurn returns once the call may be served. Its snapshot should be taken only then.
+// AwaitTurn returns once the call may be served. Its snapshot should be taken only then. The turn lasts until Serve returns, so any wait
+// for peers belongs before or after.
 func (c *Call) AwaitTurn() error {
-	if c.turns == nil || c.hasTurn {
+	if c.hasTurn {
 		return nil
 	}
 	c.queued.Store(true)
@@ -212,8 +234,15 @@ func (c *Call) AwaitTurn() error {
 	return err
 }
 
+func (c *Call) endTurn() {
+	if c.dropHeld(); c.hasTurn {
+		c.hasTurn = false
+		c.turns.give()
+	}
+}
+
 // crowded reports whether other pages wait for a turn like this call's.
-func (c *Call) crowded() bool { return c.turns != nil && c.turns.length() > 0 }
+func (c *Call) crowded() bool { return c.turns.length() > 0 }
 
 // fairWork returns the most work that a large page may do. Pages shrink as their queue grows, so that each answer's next one comes
 // about as soon however many there are.
@@ -227,10 +256,7 @@ func (c *Call) fairWork() int {
 
 // Finish answers the call, and frees its place. If no attempt is waiting, the answer is kept for the next.
 func (c *Call) Finish(page []byte, err error) {
-	c.dropHeld()
-	if c.hasTurn {
-		c.turns.give()
-	}
+	c.endTurn()
 	c.mu.Lock()
 	replies := c.replies
 	c.replies, c.done, c.page, c.err = nil, true, page, err
@@ -266,9 +292,7 @@ func (c *Call) dropHeld() {
 // stopped notes that the page has made progress, and fails if no one waits for it any more. Any task may call it.
 func (c *Call) stopped() error {
 	c.progress.Add(1)
-	if c.turns != nil {
-		c.turns.progress.Add(1)
-	}
+	c.turns.progress.Add(1)
 	return c.unwanted()
 }
 

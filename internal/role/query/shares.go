@@ -27,7 +27,7 @@ func ownerOf(ctx context.Context) admit.Owner {
 // A share is a part of the memory of a router's queries.
 type share struct {
 	*admit.Budget
-	// progress grows while stores answer the calls of the queries that hold it. Some of it will then come free.
+	// progress grows while stores answer the calls of the queries that hold it, or have them in a queue. Some of it will then come free.
 	progress atomic.Int64
 }
 

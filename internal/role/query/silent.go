@@ -26,12 +26,14 @@ type silences struct {
 	since map[askee]time.Duration
 	// open counts each group's calls. Only an answer ends a silence, so a group with no call open may always be called.
 	open map[askee]int
+	// queued counts those of them that the group has put in a queue. It is then busy, and not dead.
+	queued map[askee]int
 	// held is the memory of the queries that wait for their first pages. Past most, no more may join a silent group's.
 	held, most int
 }
 
 func newSilences(most int) *silences {
-	return &silences{since: map[askee]time.Duration{}, open: map[askee]int{}, most: most}
+	return &silences{since: map[askee]time.Duration{}, open: map[askee]int{}, queued: map[askee]int{}, most: most}
 }
 
 func (s *silences) called(group askee, now time.Duration) {
@@ -50,6 +52,18 @@ func (s *silences) returned(group askee, answered bool) {
 	if answered {
 		delete(s.since, group)
 	}
+}
+
+func (s *silences) countQueued(group askee, calls int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queued[group] += calls
+}
+
+func (s *silences) isBusy(group askee) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queued[group] > 0
 }
 
 // hold adds to the memory of waiting queries, and reports whether that is still under the most.
@@ -82,8 +96,11 @@ func (a *Answer) awaitGroups(groups []timeline.GroupID) error {
 		if i < 0 {
 			return nil
 		}
+		if a.reader.silences.isBusy(askee{groups[i], a.needsBucket()}) {
+			patience = sched.After(rt, admissionTimeout)
+		}
 		if patience.Left() <= 0 {
-			return groupAwayError{rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering, or is full; ask again", groups[i])}
+			return groupAwayError{rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering; ask again", groups[i])}
 		}
 		if err := a.interrupted(); err != nil {
 			return err

@@ -15,10 +15,8 @@ import (
 
 const (
 	tick = 250 * time.Millisecond
-	// An attempt is answered at its pendingTicks'th tick, and a call is dropped if no attempt has come for orphanTicks.
-	pendingTicks, orphanTicks = 3, 16
-	// A store that keeps hundreds of small calls waiting would spend more on their repeats than on its writes. So those wait longer.
-	repeatTicks = 8
+	// A call is dropped if no attempt has come for orphanTicks.
+	orphanTicks = 16
 	// A call fails after stuckTicks without progress.
 	stuckTicks = int(pageTimeout / tick)
 )
@@ -32,11 +30,13 @@ var (
 // liveness is what shows whether a call is getting on, and whether it is still wanted.
 type liveness struct {
 	progress         atomic.Int64
-	queued, inBucket atomic.Bool // it waits for a turn, or for the cold store
+	queued, inBucket atomic.Bool  // it waits for a turn, or for the cold store
+	awaitedSlices    atomic.Int32 // the Jobs that wait to begin, which they always do in the end
 
 	// The Server's mutex guards these.
-	quietTicks int // since an attempt last came or was answered
-	stillTicks int // since seen changed
+	askedAt    time.Duration // when its last attempt came
+	quietTicks int           // since an attempt was last answered
+	stillTicks int           // since seen changed
 	seen       int64
 	repeated   bool // an attempt has been told that the page is pending
 }
@@ -47,9 +47,10 @@ func (s *Server) watch() {
 		sched.Sleep(s.rt, tick)
 		s.coldScans.age()
 		var answers []func()
+		now := s.rt.Elapsed()
 		s.mu.Lock()
 		for _, c := range slices.Clone(s.calls) {
-			if replies, page, err := c.review(); len(replies) > 0 {
+			if replies, page, err := c.review(now); len(replies) > 0 {
 				answers = append(answers, func() {
 					for _, reply := range replies {
 						reply(page, err)
@@ -67,18 +68,18 @@ func (s *Server) watch() {
 }
 
 // review counts a tick, and returns the attempts that are to be answered now, with their answer. It needs the mutex.
-func (c *Call) review() (replies []func([]byte, error), page []byte, err error) {
+func (c *Call) review(now time.Duration) (replies []func([]byte, error), page []byte, err error) {
 	c.quietTicks++
 	c.stillTicks++
 	progress, stuck := c.awaited()
-	if progress != c.seen {
+	if progress != c.seen || c.awaitedSlices.Load() > 0 {
 		c.seen, c.stillTicks = progress, 0
 	}
 	switch {
 	case len(c.replies) == 0 && c.quietTicks >= orphanTicks:
 		c.forget(c)
 		return nil, nil, nil
-	case len(c.replies) == 0 || c.quietTicks < c.answerTicks() && c.stillTicks < stuckTicks:
+	case len(c.replies) == 0 || now+tick-c.askedAt <= c.holdTime() && c.stillTicks < stuckTicks:
 		return nil, nil, nil
 	case c.stillTicks >= stuckTicks:
 		c.forget(c)
@@ -90,11 +91,11 @@ func (c *Call) review() (replies []func([]byte, error), page []byte, err error) 
 	return replies, page, err
 }
 
-func (c *Call) answerTicks() int {
-	if c.repeated && !c.envelope.large {
-		return repeatTicks
+func (c *Call) holdTime() time.Duration {
+	if c.repeated {
+		return rpc.RepeatHold
 	}
-	return pendingTicks
+	return rpc.FirstHold
 }
 
 // awaited returns a count that grows while the call, or whatever it waits for, makes progress, and the error if it does not.

@@ -126,9 +126,6 @@ func (s *Store) readPage(r *consensus.Replica, lastAck cluster.LastAck, call *qu
 	if m, ok := r.Machine().(*machine); ok {
 		m.awaitCheck()
 	}
-	if err := call.AwaitTurn(); err != nil {
-		return nil, err
-	}
 	var applied consensus.Machine
 	var confirm func() error
 	err := call.Await(query.ForLog, func() (err error) {
@@ -136,6 +133,9 @@ func (s *Store) readPage(r *consensus.Replica, lastAck cluster.LastAck, call *qu
 		return err
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := call.AwaitTurn(); err != nil {
 		return nil, err
 	}
 	m := applied.(*machine)

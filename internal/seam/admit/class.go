@@ -22,8 +22,11 @@ func (c Class) String() string {
 // reads reports whether the class is the work of queries, of which hundreds may wait at once. The other classes are duties.
 func (c Class) reads() bool { return c <= Scan }
 
+// interactive reports whether someone waits for each of the class's Jobs to end.
+func (c Class) interactive() bool { return c <= LongQuery }
+
 const (
-	// liveWeight is the weight of live work. No class ever weighs more.
+	// liveWeight is the weight of live work. No duty ever weighs more.
 	liveWeight = 100
 	// A duty's weight reaches its ceiling once it is lateAfter overdue.
 	lateAfter = 20 * time.Second

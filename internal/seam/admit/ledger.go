@@ -1,6 +1,9 @@
 package admit
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// sparePeriod is how often spare time is counted, and the spans about how far back the figures look. The kernel counts idle time
@@ -32,17 +35,31 @@ type ledger struct {
 	liveThen time.Duration // live at countedAt
 	// unsent is the share of the cores that is spare even beside sending, and liveShare that of live work.
 	unsent, liveShare float64
+
+	published atomic.Pointer[spareFigures] // any task may read this
 }
 
-func newLedger(machine *Machine, now time.Duration) ledger {
-	l := ledger{machine: machine, readAt: now, countedAt: now, spare: 1, spareNow: 1, unsent: 1, unused: 1, usuallyUnused: 1}
+// spareFigures are shares of the cores, as they were counted at some time.
+type spareFigures struct {
+	at                      time.Duration
+	spare, spareNow, unused float64
+}
+
+var allSpare = spareFigures{spare: 1, spareNow: 1, unused: 1}
+
+func (l *ledger) publish() {
+	l.published.Store(&spareFigures{l.countedAt, min(1, l.spare), min(1, l.spareNow), min(1, l.unused, l.usuallyUnused)})
+}
+
+func (l *ledger) open(machine *Machine, now time.Duration) {
+	*l = ledger{machine: machine, readAt: now, countedAt: now, spare: 1, spareNow: 1, unsent: 1, unused: 1, usuallyUnused: 1}
 	if machine.Used != nil {
 		l.accounted = machine.Used()
 	}
 	if machine.Idle != nil {
 		l.idle, l.usuallyUnused = machine.Idle(), 0 // A process that has just started has yet to meet its work.
 	}
-	return l
+	l.publish()
 }
 
 // bill notes time that was not live work's.
@@ -90,4 +107,5 @@ func (l *ledger) countSpare(now time.Duration) {
 	average(&l.usuallyUnused, idled+l.reading, usualSpan)
 	l.liveThen, l.reading = l.live, 0
 	l.countedAt, l.idle, l.vacant, l.yieldable, l.sent = now, idle, 0, 0, 0
+	l.publish()
 }

@@ -46,7 +46,7 @@ type Scheduler struct {
 func NewScheduler(rt sched.Runtime, machine Machine) *Scheduler {
 	machine.Cores = max(machine.Cores, 1)
 	s := &Scheduler{rt: rt, machine: machine}
-	s.ledger = newLedger(&s.machine, rt.Elapsed())
+	s.ledger.open(&s.machine, rt.Elapsed())
 	for class := range Classes {
 		s.queues[class].class = class
 	}
@@ -63,38 +63,26 @@ func (s *Scheduler) Cores() int {
 
 // Spare returns the part of the cores that more live work could have had in about the last second, from 0 to 1. That is their idle
 // time, and the time of Jobs that ran only because nothing else was ready, and could as well have waited.
-func (s *Scheduler) Spare() float64 {
-	if s == nil {
-		return 1
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.readLedger(s.rt.Elapsed())
-	return min(1, s.ledger.spare)
-}
+func (s *Scheduler) Spare() float64 { return s.figures().spare }
 
 // SpareNow is Spare for about the last 0.3 s. It counts all Jobs that ran only because nothing else was ready, since live work would
 // have gone before them at that moment. So a flush, which takes all idle time while it lasts, does not show in it.
-func (s *Scheduler) SpareNow() float64 {
-	if s == nil {
-		return 1
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.readLedger(s.rt.Elapsed())
-	return min(1, s.ledger.spareNow)
-}
+func (s *Scheduler) SpareNow() float64 { return s.figures().spareNow }
 
 // Unused returns the part of the cores that more work could have for good: their idle time, and what long reads take only because it is
 // there. Duties do not count, since they can wait but must be done. It is the lesser of the last second's and the last few's.
-func (s *Scheduler) Unused() float64 {
+func (s *Scheduler) Unused() float64 { return s.figures().unused }
+
+// figures never waits, since live work asks for them. A Job that has the mutex may have lost its core for tens of milliseconds.
+func (s *Scheduler) figures() *spareFigures {
 	if s == nil {
-		return 1
+		return &allSpare
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.readLedger(s.rt.Elapsed())
-	return min(1, s.ledger.unused, s.ledger.usuallyUnused)
+	if now := s.rt.Elapsed(); now-s.ledger.published.Load().at >= sparePeriod && s.mu.TryLock() {
+		defer s.mu.Unlock()
+		s.readLedger(now)
+	}
+	return s.ledger.published.Load()
 }
 
 // ClassStats describes the work of one class.
@@ -167,9 +155,24 @@ func (s *Scheduler) activate(q *queue, now time.Duration) {
 	}
 }
 
+// weight is that of a class, beside the other classes that have work. Duties are the cost of writes, so the weight that they gain by
+// being late is not at the expense of the queries that someone waits for: those gain in proportion.
+func (s *Scheduler) weight(q *queue, now time.Duration) float64 {
+	if !q.class.interactive() {
+		return q.weight(now)
+	}
+	gained := 0.0
+	for class := Flush; class < Classes; class++ {
+		if duty := &s.queues[class]; duty.active > 0 {
+			gained += duty.weight(now) - weightings[class].floor
+		}
+	}
+	return q.weight(now) * (1 + gained/liveWeight)
+}
+
 func (s *Scheduler) bill(q *queue, cost time.Duration, vacant bool, now time.Duration) {
 	q.used += cost
-	q.virtual += time.Duration(float64(cost) * liveWeight / q.weight(now))
+	q.virtual += time.Duration(float64(cost) * liveWeight / s.weight(q, now))
 	// Short queries and flushes follow the load closely, and cannot be put off.
 	canWait := q.class != Query && q.class != Flush && q.arrears(now) == 0
 	s.ledger.bill(cost, vacant && q.class != Query, canWait)

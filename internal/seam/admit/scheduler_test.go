@@ -282,6 +282,17 @@ func TestAShortQueryPassesAllOtherWorkOnAFullCore(t *testing.T) {
 	})
 }
 
+func TestOverdueDutiesTakeFromWritesAndNotFromLists(t *testing.T) {
+	onCore(t, 2, func(c *core) {
+		c.flood(admit.LongQuery, 0)
+		c.flood(admit.Flush, -time.Minute)
+		c.flood(admit.Upkeep, -time.Minute)
+		if classes, live := c.shares(); !near(classes[admit.LongQuery], 0.27) || !near(classes[admit.Upkeep], live) {
+			t.Errorf("the classes took %.2f, and live work %.2f", classes, live)
+		}
+	})
+}
+
 func TestAQueryThatRunsOnStillPassesLists(t *testing.T) {
 	onCore(t, 0.5, func(c *core) {
 		for range 64 {
