@@ -17,7 +17,6 @@ The change was `e01ba4ba`. An independent check gave the same answers as the com
 
 ## What SQL still lacks
 
-- A summary by meter cannot carry labels too. A step that a change of labels cuts would be two rows with one time, which the merge would join.
 - The change feed takes no tests, so a limit by label cannot apply to it. A limit by prefix can, by the scan.
 - A test looks at an id or a label, never at a value.
 

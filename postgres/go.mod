@@ -3,7 +3,7 @@ module github.com/veltra-grid/wattshed/postgres
 go 1.26.8
 
 require (
-	github.com/jackc/pgx/v5 v5.13.0
+	github.com/jackc/pgx/v5 v5.14.1
 	github.com/veltra-grid/wattshed v0.0.0
 )
 

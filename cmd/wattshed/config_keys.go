@@ -23,6 +23,7 @@ const (
 var keysOf = map[string]string{
 	"node":             keysOfServers + " name roles zone advertise control http clock-offset reserve-memory",
 	"cold-store":       keysOfServers + " delay",
+	"sql":              "dir listen tls-cert tls-key user max-rows memory connections log-format log-level",
 	"credentials":      "out roles",
 	"init":             keysOfSettings,
 	"restore":          keysOfSettings,

@@ -66,6 +66,7 @@ func newRootCommand() *cobra.Command {
 
 		newWriteCommand(), newImportCommand(), newConsumeCommand(),
 		newQueryCommand(),
+		newSQLCommand(),
 		newExportCommand(),
 		newLabelsCommand(),
 		newExchangesCommand(),

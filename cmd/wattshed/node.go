@@ -50,7 +50,7 @@ func newNodeCommand() *cobra.Command {
 		var rolesErr, reserveErr error
 		config.Options, err = options()
 		config.Roles, rolesErr = parseRoles(*roles)
-		config.ReserveBytes, reserveErr = parseReserve(*reserve)
+		config.ReserveBytes, reserveErr = parseSize("reserve-memory", *reserve)
 		config.Advertise = cmp.Or(config.Advertise, reachable(config.Listen))
 		if err = cmp.Or(err, rolesErr, reserveErr, checkDrill(cmd, config.Drill), checkNode(&config)); err != nil {
 			return err
@@ -94,10 +94,10 @@ func parseRoles(names []string) ([]cluster.Role, error) {
 	return slices.DeleteFunc(slices.Clone(allRoles), func(role cluster.Role) bool { return !slices.Contains(names, string(role)) }), nil
 }
 
-func parseReserve(size string) (int64, error) {
+func parseSize(flag, size string) (int64, error) {
 	bytes, err := humanize.ParseBytes(size)
 	if err != nil || bytes > math.MaxInt64 {
-		return 0, usagef("--reserve-memory takes a size such as 2GiB, not %q", size)
+		return 0, usagef("--%s takes a size such as 2GiB, not %q", flag, size)
 	}
 	return int64(bytes), nil
 }

@@ -186,4 +186,7 @@ extern bool ws_receive(Stream *stream);
 extern const char *ws_text(Stream *stream, int64 word);
 extern void ws_close(Stream *stream);
 
+/* ws_guard_init defines wattshed.confined. See guard.c. */
+extern void ws_guard_init(void);
+
 #endif

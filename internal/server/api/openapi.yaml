@@ -682,6 +682,13 @@ paths:
       responses:
         "200": {description: "The ticket, which is empty until the cluster has formed", content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}}
         default: *error
+  /v1/access:
+    get:
+      summary: The token with which it is asked. Its name is empty on a cluster with no credentials
+      x-scope: read
+      responses:
+        "200": {description: The token, content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}}
+        default: *error
   /v1/tokens:
     get:
       summary: The names and scopes of the revocable tokens

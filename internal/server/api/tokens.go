@@ -51,11 +51,17 @@ type tokens struct{ control Control }
 func TokenRoutes(control Control) []Route {
 	t := tokens{control}
 	return []Route{
+		{"GET /v1/access", auth.Read, answerJSON(http.StatusOK, ownAccess)},
 		{"GET /v1/tokens", auth.Admin, answerJSON(http.StatusOK, t.list)},
 		{"PUT /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, t.grant)},
 		{"DELETE /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, withTicket(control, t.revoke))},
 		{"POST /v1/revoke", auth.Admin, answerJSON(http.StatusOK, t.shutOut)},
 	}
+}
+
+// ownAccess tells a reader of its own token. The name is empty on a cluster that has none.
+func ownAccess(r *http.Request) (any, error) {
+	return map[string]string{"name": callerOf(r).Name}, nil
 }
 
 func (t tokens) list(*http.Request) (any, error) {

@@ -143,6 +143,15 @@ func openAuthority(dir string) (tls.Certificate, error) {
 	return tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, authorityKeyFile))
 }
 
+// SelfSigned returns a certificate for a host's names that no authority vouches for, and its key, both in PEM.
+func SelfSigned(names []string) (certificate, key []byte, _ error) {
+	template, err := hostTemplate(names, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	return certify(template, nil)
+}
+
 // certify draws a key and has the authority sign it. With no authority, the key signs itself.
 func certify(template *x509.Certificate, authority *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

@@ -1,0 +1,162 @@
+package sqlserver
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	// reviewPause is how long a session may outlast its token. Routers refuse its reads sooner.
+	reviewPause = time.Second
+	// overtime lets PostgreSQL's own statement_timeout act first, which keeps the session.
+	overtime = time.Second
+	// farewellTimeout is how long a client has to read why its session ends.
+	farewellTimeout = time.Second
+)
+
+// The kinds of message that the front tells apart.
+const (
+	kindQuery, kindSync, kindFunctionCall, kindFlush = 'Q', 'S', 'F', 'H'
+	kindReady                                        = 'Z'
+)
+
+var errMalformed = errors.New("a message's length is wrong")
+
+// relay passes messages both ways, until either side leaves or the front ends the session. PostgreSQL notices a closed connection only
+// when it next writes, and a scan may not write for long. So its process is told to end, which ends its reads of the cluster too.
+func (s *server) relay(ctx context.Context, g *guest, backend *pgconn.HijackedConn) {
+	// The handle names this very process, even once its number is given to another.
+	process, err := os.FindProcess(int(backend.PID))
+	if err != nil {
+		return
+	}
+	defer func() { _ = process.Release() }()
+	session, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() { end(farewell{codeShuttingDown, "the server is stopping"}) })()
+	clock := newStatementClock(s.Timeout+overtime, func() {
+		end(farewell{codeTimeout, fmt.Sprintf("a request may take at most %v, whatever statement_timeout says", s.Timeout)})
+	})
+	defer clock.timer.Stop()
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		_, err := passMessages(backend.Conn, g.in, clock.asked)
+		end(err)
+	})
+	tasks.Go(func() { end(s.review(session, g)) })
+	tasks.Go(func() {
+		<-session.Done()
+		_, _ = backend.Conn.Close(), process.Signal(syscall.SIGTERM) // Either fails only if it comes second.
+		_, _ = g.conn.SetReadDeadline(time.Now()), g.conn.SetWriteDeadline(time.Now().Add(farewellTimeout))
+	})
+	between, err := passMessages(g.conn, bufio.NewReaderSize(backend.Conn, bufferBytes), clock.answered)
+	end(err)
+	if told, some := errors.AsType[farewell](context.Cause(session)); some {
+		if s.Log.Info("ended a session", "token", g.name, "cause", told.message); between {
+			_, _ = g.conn.Write(told.spell()) // The connection ends either way.
+		}
+	}
+	tasks.Wait()
+}
+
+// review keeps the tables up to date, and returns once the session or its token has ended.
+func (s *server) review(session context.Context, g *guest) error {
+	for {
+		select {
+		case <-session.Done():
+			return nil
+		case <-time.After(reviewPause):
+		}
+		if g.token != "" {
+			if _, err := g.cluster.Access(session); isRefusal(err) {
+				return farewell{codeBadPassword, "the token has expired or been revoked"}
+			}
+		}
+		s.tables.review(session, g)
+	}
+}
+
+// passMessages copies messages until either side fails, and gives the kind of each to note before that is passed on. It reports
+// whether all that it has written are whole messages.
+func passMessages(to io.Writer, from *bufio.Reader, note func(kind byte)) (between bool, _ error) {
+	const headBytes = 1 + 4
+	for left := 0; ; { // of the message in hand
+		least := 1
+		if left == 0 {
+			least = headBytes
+		}
+		if _, err := from.Peek(least); err != nil {
+			return left == 0, err
+		}
+		held, _ := from.Peek(from.Buffered())
+		size := left
+		for size+headBytes <= len(held) {
+			length := int32(binary.BigEndian.Uint32(held[size+1:]))
+			if length < headBytes-1 {
+				return left == 0, errMalformed
+			}
+			note(held[size])
+			size += 1 + int(length)
+		}
+		passed := min(size, len(held))
+		if _, err := to.Write(held[:passed]); err != nil {
+			return false, err
+		}
+		_, _ = from.Discard(passed) // They are in the buffer.
+		left = size - passed
+	}
+}
+
+// A statementClock rings if PostgreSQL owes the client an answer for too long. A reader can set statement_timeout, but not this.
+type statementClock struct {
+	limit time.Duration
+	timer *time.Timer
+
+	mu sync.Mutex
+	// owed counts the messages that will each be answered by a ReadyForQuery. open is set if others have followed the last of those.
+	owed int
+	open bool
+}
+
+func newStatementClock(limit time.Duration, ring func()) *statementClock {
+	c := &statementClock{limit: limit, timer: time.AfterFunc(limit, ring)}
+	c.timer.Stop()
+	return c
+}
+
+func (c *statementClock) asked(kind byte) {
+	if kind == kindFlush {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.owed == 0 && !c.open {
+		c.timer.Reset(c.limit)
+	}
+	if c.open = kind != kindQuery && kind != kindSync && kind != kindFunctionCall; !c.open {
+		c.owed++
+	}
+}
+
+func (c *statementClock) answered(kind byte) {
+	if kind != kindReady {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.owed = max(0, c.owed-1); c.owed > 0 || c.open {
+		c.timer.Reset(c.limit)
+	} else {
+		c.timer.Stop()
+	}
+}
