@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -130,7 +131,9 @@ func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 		}
 		defer answer.Close()
 		whole, err := collect(answer, asked.Call)
-		if blind || c.isBlind() {
+		// After a disaster that took control's disks back too, a group may lack an import, and say only that it is unverified.
+		unverified := slices.ContainsFunc(answer.Doubts(), func(d cluster.Doubt) bool { return d.Kind == cluster.Unverified })
+		if blind || c.isBlind() || c.blind != nil && c.controlWasOld && unverified {
 			return whole, errors.New("the answer may rightly be wrong")
 		}
 		if err == nil {
