@@ -66,6 +66,17 @@ func (a *Agent) horizons() (reckoned, byWall int64) {
 	return a.Reckon() + int64(view.Clock.Followed) + reach, a.Runtime.Now() + reach
 }
 
+// pledgeHorizons is horizons for a pledge. The live time may have followed a jump that the horizon never did. So a reckoning counts
+// only as far as it is warranted, unless this node's wall clock or some store's pledge still shows it.
+func (a *Agent) pledgeHorizons() (reckoned, byWall int64) {
+	reckoned, byWall = a.horizons()
+	if time.Duration(byWall-reckoned).Abs() > cluster.SmallJump && !a.pledgedNear(reckoned) {
+		c := a.View().Clock
+		reckoned -= int64(c.Followed - c.Warranted(c.Followed))
+	}
+	return reckoned, byWall
+}
+
 // NextHorizon returns about where the horizon would be now if control were up. Only progress
 // depends on it, never safety.
 func (a *Agent) NextHorizon() int64 { return max(a.horizons()) }
@@ -80,8 +91,11 @@ func (a *Agent) Bear(stamp int64) {
 // wantedPledge is NextHorizon, without a jump that no point has asked for. Only an unbroken count of time can tell one from a stop.
 func (a *Agent) wantedPledge() int64 {
 	view, next := a.View(), a.NextHorizon()
-	if !a.Following() || a.pledgedNear(next) {
+	if a.pledgedNear(next) {
 		return next
+	}
+	if !a.Following() {
+		return max(a.pledgeHorizons())
 	}
 	c, counted, reach := view.Clock, a.Reckon(), view.Settings.Reach()
 	c.Borne = max(c.Borne, time.Duration(a.borne.Load()-counted))
@@ -92,7 +106,7 @@ func (a *Agent) wantedPledge() int64 {
 // a large jump of the wall clock only once the jump has lasted. A store that has just started
 // cannot know that, so it also follows if another store has pledged that far.
 func (a *Agent) PledgeLimit() int64 {
-	reckoned, byWall := a.horizons()
+	reckoned, byWall := a.pledgeHorizons()
 	if time.Duration(byWall-reckoned) > cluster.SmallJump && a.wallSteadyFor() < cluster.HorizonPatience && !a.pledgedNear(byWall) {
 		return reckoned
 	}

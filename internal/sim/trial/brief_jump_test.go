@@ -50,3 +50,22 @@ func TestTheFeedGoesOnAfterARecoveryThatFollowsAMendedJump(test *testing.T) {
 		})
 	}, func(s *cluster.Settings) { s.LateWindow = 6 * time.Second })
 }
+
+func TestStoresThatRestartPledgeNothingByAMendedJumpThatNoPointBore(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.Sleep(3 * time.Second)
+		setClocks(t.hosts, time.Hour)
+		t.Sleep(2 * cluster.HorizonPatience)
+		setClocks(t.hosts, 0)
+		t.restart(t.with(cluster.Store)[:1], time.Second)
+		t.Sleep(time.Second) // It hears control's live time, but not often enough to trust its own count.
+		t.Go(func() { t.restart(t.with(cluster.Control), 12*time.Second) })
+		t.Sleep(10 * time.Second)
+		for _, h := range t.with(cluster.Store) {
+			if ahead := time.Duration(h.node.Agent.HeldPledge(t.with(cluster.Store)[1].Name).Below - t.Now()); ahead > time.Minute {
+				test.Errorf("%s holds a pledge that is %v ahead", h.Name, ahead)
+			}
+		}
+		t.await("changing the scheme", recoveryLimit, func() error { return t.move(t.anyRouter(), t.meters[0]) })
+	})
+}
