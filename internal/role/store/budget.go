@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -129,17 +128,8 @@ func (s *Store) describeBudget(report *cluster.Report) {
 
 // offer proposes a write, less the points of the meters that there is no room for, and those that are known to meet damage.
 func (s *Store) offer(w *write, view *cluster.View) {
-	c, relay := w.whole(), w.request.Carrier()
-	if w.request.OnBeat() {
-		c.pace = s.pacer.count(s.rt.Elapsed(), cmp.Or(relay, c.from), s.agent.Beat().Number())
-		c.hold = s.agent.Beat().PassOnDelay(c.pace > 1 || relay != "")
-	} else if s.pacer.isCrowded(s.rt.Elapsed()) {
-		// Of many routers some are always off the beat, and each of their calls would be an entry.
-		c.hold = s.agent.Beat().PassOnDelay(true)
-	}
-	if c.pace > 1 || relay != "" {
-		w.replica.ShareRounds()
-	}
+	c := w.whole()
+	s.timeCall(&c, w)
 	var refused []int
 	if crowding := w.crowding(); crowding >= crowded {
 		refused = slices.DeleteFunc(w.machine.engine.Strangers(w.points), w.isLate) // Late points need no room.

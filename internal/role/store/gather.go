@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,9 @@ const (
 	maxWait      = 100 * time.Millisecond
 	// An entry takes no call that would bring it beyond maxGatheredBytes.
 	maxGatheredBytes = 512 << 10
+	// Entries for calls that are late take up to 3% of a small machine. A store makes them while it has stragglersSpare, so an
+	// overload adds none.
+	stragglersSpare = 0.1
 )
 
 // A call is a router's points, checked and ready for the log.
@@ -36,6 +40,24 @@ type call struct {
 	hold     time.Duration // how long it should wait for others, if it was sent on the beat
 	pace     int           // the pace to put in its answer
 	reply    func(answer []byte, err error)
+}
+
+// timeCall sets how long a write's call waits for others, and the pace in its answer.
+func (s *Store) timeCall(c *call, w *write) {
+	beat, now, relay := s.agent.Beat(), s.rt.Elapsed(), w.request.Carrier()
+	if w.request.OnBeat() {
+		c.pace = s.pacer.count(now, cmp.Or(relay, c.from), beat.Number())
+	}
+	crowded := c.pace > 1 || relay != ""
+	switch {
+	case w.request.OnBeat():
+		c.hold = beat.PassOnDelay(crowded, s.host.Scheduler.SpareNow() >= stragglersSpare)
+	case s.pacer.isCrowded(now): // Of many routers some are always off the beat, and each of their calls would be an entry.
+		c.hold = beat.PassOnDelay(true, false)
+	}
+	if crowded {
+		w.replica.ShareRounds()
+	}
 }
 
 // gatherer proposes a leader's calls, and answers them.

@@ -21,6 +21,7 @@ type gatherRig struct {
 	gatherer
 	beat    *rpc.Beat
 	onBeat  bool // the calls are sent on it
+	hasTime bool // the store has time to spare
 	log     []string
 	refusal error
 }
@@ -53,7 +54,7 @@ func (r *gatherRig) write(letters string) (text string) {
 	done := r.NewSignal()
 	var hold time.Duration
 	if r.onBeat {
-		hold = r.beat.PassOnDelay(false)
+		hold = r.beat.PassOnDelay(false, r.hasTime)
 	}
 	r.offer(call{nil, 0, entry.Points{Sheets: []byte(letters)}.Encode(), len(letters), "router", hold, 1, func(reply []byte, err error) {
 		answer, _ := batch.ReadAnswer(reply)
@@ -94,6 +95,23 @@ func TestAFullEntryWaitsForNoPhase(t *testing.T) {
 		r.write(half)
 		if took := r.Elapsed() - start; took > commitTime {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestAStoreWithTimeHoldsALateCallForAQuarterOfABeat(t *testing.T) {
+	simulateGathering(t, func(r *gatherRig) {
+		r.onBeat, r.hasTime = true, true
+		_ = sched.Parallel(r.World, 400, 400, func(i int) error {
+			r.Sleep(time.Duration(i) * time.Millisecond)
+			start := r.Elapsed()
+			if r.write("a"); r.Elapsed()-start > rpc.BeatLength/4+commitTime {
+				t.Errorf("call %d took %v", i, r.Elapsed()-start)
+			}
+			return nil
+		})
+		if len(r.log) > 41 {
+			t.Errorf("10 beats made %d entries", len(r.log))
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 // depends on it.
 const (
 	BeatLength = 40 * time.Millisecond
-	// Routers send at phase 0. Leaders propose what they have at the phase passOn, and later calls at passOn+step.
+	// Routers send at phase 0. Leaders propose what they have at the phase passOn, and later calls a whole number of steps after it.
 	// Stores sync at the phases step and 2*step.
 	passOn, step = 5 * time.Millisecond, 10 * time.Millisecond
 )
@@ -77,13 +77,19 @@ func extend(end *atomic.Int64, moment time.Duration) {
 	}
 }
 
-// PassOnDelay returns how long a leader should hold a call that was sent on the beat. However the calls are
-// spread, it then makes at most two entries in a beat, or one if it is crowded.
-func (b *Beat) PassOnDelay(crowded bool) time.Duration {
-	if crowded {
-		return b.Until(passOn + step)
+// PassOnDelay returns how long a leader should hold a call that was sent on the beat. One that is crowded skips the first phase.
+//
+// A request waits for the last of its calls, and among many calls one is nearly always late. So a leader that has time for further
+// entries does not hold such a call for a whole beat. See journal/stragglers.md.
+func (b *Beat) PassOnDelay(crowded, hasTime bool) time.Duration {
+	delay := b.Until(passOn + step)
+	if !crowded {
+		delay = min(delay, b.Until(passOn))
 	}
-	return min(b.Until(passOn), b.Until(passOn+step))
+	if hasTime {
+		delay = min(delay, b.Until(passOn+2*step), b.Until(passOn+3*step))
+	}
+	return delay
 }
 
 // SyncDelay returns how long a sync should wait for the other writes of the present beat.
