@@ -63,3 +63,17 @@ Three one-core stores as processes, with packets of Ethernet's size and a progra
 With the other stores 75 to 85% busy, no heir had 20% left, and a stolen core made senders wait 2.7 s. After three seconds of shortage, 10% is now enough. The next run waited 0.3 s, but its stores were only 59% busy.
 Senders that offered up to 300% of the capacity moved no lead in three runs.
 The link took 1.19 s until a choked leader's delay counted double, since its handover has to pass through the same queue.
+
+## Control's own moves
+
+Control still moved leads when routers called a store slow, which they did at 100 ms and three times the usual wait. On separate machines half of the hosts lose 20 to 50% of their time for 10 to 30 s, whatever their load.
+In six minutes on 30 stores, control made 20 handovers. Six were for a store that "answers slowly", which then led nothing for two minutes. Their heirs led two groups with no idle time, and were the next to be slow.
+
+| Option | Refused in the planner's model, on three seeds | Outcome |
+|---|---|---|
+| As it was | 0.92, 0.40, 1.05% | |
+| Control never moves a lead for time or delay | Not run | A store with a fifth of a core stayed the standby, and 1.3% of the points were refused for good |
+| **Control names the member that has taken over, once that has lasted 10 s and the store is still short** | 0.92, 1.04, 1.82% | Kept. The former leader then rests |
+
+The model is worse on two seeds, since its stores give way only to the standby, while control could choose. Real stores can rouse the spare too. With nothing moved it refuses 0.92, 1.52 and 4.26%.
+Routers no longer time their calls for control, and name only the stores that do not answer.

@@ -124,3 +124,16 @@ So it was a second failover, which the feeding caused. That run scales bytes up 
 ## On separate machines
 
 **The question:** does the front narrow on real hosts, and are writes then quicker? With 12 stores it never did. The smallest cluster that shows it has 72 one-core stores, which allow a front of 18 groups, and 18 routers.
+
+It does narrow. With 30 million meters and large requests it went from 72 groups to 18 after 67 s, and to 12 after 143 s. The audit was clean. This is one run of `75e809d0`.
+
+| Groups | Request: half, ms | 99%, by window | A call, at the caller: 99% | Within the store: 99% |
+|--:|--:|--:|--:|--:|
+| 72 | 132 to 202 | 325 to 542 | 211 | 88 |
+| 18 | 130 to 178 | 380 to 1,062 | 220 | 78 |
+| 12, with a heatwave | 129 to 141 | 416 to 1,463 | 214 | 78 |
+
+**Writes were no quicker.** I had expected the slowest store to make the tail, but here the routers did: three of 18 lost 25 to 63% of their time. And 1.5% of the meters report up to ten minutes late, so all 72 groups still got 150 calls a second.
+A front that has just narrowed thus gains little for as long as points are late. One that a cluster starts with has no such wait.
+
+The model showed one reason why a front may never narrow. Where many meters report on the same instant, a leader's work swings within each period while its busy time does not. Each low figure began the wait again. The slower average is used now.

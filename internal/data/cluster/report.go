@@ -19,8 +19,7 @@ type Report struct {
 	Ready         bool   // it can do the job of each of its roles
 	Pledge        Pledge // a store's standing pledge, without its fences
 	PointsApplied int64
-	Slow          []string // the addresses of the stores that answered its writes far more slowly than others
-	Silent        []string // those of them that did not answer at all
+	Silent        []string // the addresses of the stores that answered none of its writes, while others did
 	Lines         Lines    // set only by a router
 	Replicas      []ReplicaReport
 	Problems      []Problem // for the cluster's status

@@ -81,7 +81,9 @@ func (r *Report) code(c *coder) {
 	c.float(&r.Usage.Background)
 	numbers(c, &r.Lines.Stored, &r.Lines.Refused)
 	c.flag(&r.Ready)
-	list(c, &r.Slow, func(addr *string) { texts(c, addr) })
+	if slow := r.Silent; c.version == baseReportVersion { // That version looks for the silent stores only among the slow ones.
+		list(c, &slow, func(addr *string) { texts(c, addr) })
+	}
 	list(c, &r.Silent, func(addr *string) { texts(c, addr) })
 	list(c, &r.Problems, func(p *Problem) { texts(c, &p.Kind, &p.Message) })
 	list(c, &r.Replicas, func(replica *ReplicaReport) { replica.code(c) })

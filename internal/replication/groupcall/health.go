@@ -10,17 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-const (
-	// A leader is slow if its answers take over longWait on average, and waitRatio times as long as most leaders' do.
-	longWait, waitRatio = 100 * time.Millisecond, 3
-	// A leader is reported as slow only after leastLong long waits. Among many stores each gets few
-	// calls, and one lost packet would decide its average.
-	leastLong = 3
-	// unanswered is the least wait that is recorded for a write with no answer.
-	unanswered = time.Second
-	// The ways to a store are no longer tried once no call has wanted it for detourFor.
-	detourFor = 10 * time.Second
-)
+// The ways to a store are no longer tried once no call has wanted it for detourFor.
+const detourFor = 10 * time.Second
 
 // A route is how this node's calls reach a store.
 type route uint8
@@ -40,27 +31,22 @@ type peer struct {
 	via     string        // the other router's address, which is set exactly while the route is detoured
 	usedAt  time.Duration // when a call last wanted a route other than direct
 	checkAt time.Duration // when its connections may next be checked
-	timing
+	answering
 }
 
-// timing is how a store has answered over its own link.
-type timing struct {
-	period waitSum       // since the last report
-	mean   time.Duration // of its last period with a write
-	timed  bool          // it has a mean
-	mute   bool          // it has left a probe unanswered, and answered nothing since
-	long   int           // its waits over longWait, since its last period that was not slow
-}
-
-type waitSum struct {
-	total           time.Duration
-	calls, answered int
+// answering is whether a store has answered over its own link.
+type answering struct {
+	// These count its calls since the last report. A probe that is answered does not count, since it does none of a write's work.
+	answered, unanswered int
+	known                bool // it has been called
+	reached              bool // it answered in the last period in which it was called, or has since
+	mute                 bool // it has left a probe unanswered, and answered nothing since
 }
 
 // PeerHealth follows how each store answers this node, and by which route. It reads no clock and
 // makes no call.
 //
-// Routers tell control which leaders are slow or silent, so that it can mend what lasts. A route stops being direct only through
+// Routers tell control which leaders are silent, so that it can mend what lasts. A route stops being direct only through
 // beginScouting. Its caller reports each round with scouted, and no one else makes the route direct again.
 type PeerHealth struct {
 	mu    sync.Mutex
@@ -167,9 +153,8 @@ func (h *PeerHealth) unheard(addr string) bool {
 	return p != nil && p.isSought()
 }
 
-// note records one attempt at a call. A probe counts only if it gets no answer, since it does none
-// of a write's work.
-func (h *PeerHealth) note(addr string, kind rpc.Kind, waited time.Duration, err error) {
+// note records one attempt at a call.
+func (h *PeerHealth) note(addr string, kind rpc.Kind, err error) {
 	if kind != rpc.KindWrite && kind != rpc.KindProbe {
 		return
 	}
@@ -179,25 +164,16 @@ func (h *PeerHealth) note(addr string, kind rpc.Kind, waited time.Duration, err 
 	p.mute = silent && (p.mute || kind == rpc.KindProbe)
 	switch {
 	case silent:
-		waited = max(waited, unanswered)
-	case err != nil:
-		return
-	case kind == rpc.KindProbe:
-		// With no traffic, probes give the only times to compare a silent store with.
-		if !p.timed || p.mean >= unanswered {
-			p.mean, p.timed = waited, true
-		}
-		return
-	default:
-		p.period.answered++
+		p.unanswered++
+	case err == nil && kind == rpc.KindWrite:
+		p.answered++
+		fallthrough
+	case err == nil:
+		p.known, p.reached = true, true
 	}
-	if waited > longWait {
-		p.long++
-	}
-	p.period.total, p.period.calls = p.period.total+waited, p.period.calls+1
 }
 
-// keepOnly forgets the waits at addresses where no node is up, which would otherwise pass for what is usual.
+// keepOnly forgets the addresses where no node is up, which would otherwise pass for what is usual.
 func (h *PeerHealth) keepOnly(view *cluster.View) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -210,46 +186,32 @@ func (h *PeerHealth) keepOnly(view *cluster.View) {
 	}
 	maps.DeleteFunc(h.peers, func(addr string, p *peer) bool {
 		if !up[addr] {
-			p.timing = timing{period: p.period}
+			p.answering = answering{answered: p.answered, unanswered: p.unanswered}
 		}
-		return !up[addr] && !p.tended && p.period.calls == 0
+		return !up[addr] && !p.tended && p.answered+p.unanswered == 0
 	})
 }
 
-// takeSlow returns the addresses of the stores that have been slow since the last call, in order, and those of them that gave no answer.
-func (h *PeerHealth) takeSlow() (slow, silent []string) {
+// takeSilent returns the addresses of the stores that have answered no call since the last report, in order.
+func (h *PeerHealth) takeSilent() (silent []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var called []string
-	var means []time.Duration
+	known, reached := 0, 0
 	for addr, p := range h.peers {
-		if p.period.calls > 0 {
-			p.mean, p.timed, called = p.period.total/time.Duration(p.period.calls), true, append(called, addr)
+		if p.unanswered > 0 && p.answered == 0 {
+			p.known, p.reached, silent = true, false, append(silent, addr)
 		}
-		if p.timed {
-			means = append(means, p.mean)
+		if p.answered, p.unanswered = 0, 0; p.known {
+			known++
+		}
+		if p.reached {
+			reached++
 		}
 	}
-	if len(called) == 0 {
-		return nil, nil
-	}
-	slices.Sort(called)
-	slices.Sort(means)
-	slowFrom := max(longWait, waitRatio*means[(len(means)-1)/2])
-	for _, addr := range called {
-		p := h.peers[addr]
-		// Most stores may be beyond a network cut. A silent one is still reported, as long as this
-		// node reaches some store.
-		cut := p.mute && means[0] < unanswered
-		switch {
-		case !cut && p.mean <= slowFrom:
-			p.long = 0
-		case p.period.answered == 0:
-			slow, silent = append(slow, addr), append(silent, addr)
-		case p.long >= leastLong:
-			slow = append(slow, addr)
-		}
-		p.period = waitSum{}
-	}
-	return slow, silent
+	// Where most stores leave writes unanswered, the fault is this node's or an overload. They may also be beyond a network cut, which
+	// a probe shows, as long as this node reaches some store.
+	standsOut := 2*reached >= known
+	silent = slices.DeleteFunc(silent, func(addr string) bool { return reached == 0 || !standsOut && !h.peers[addr].mute })
+	slices.Sort(silent)
+	return silent
 }

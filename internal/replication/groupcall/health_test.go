@@ -10,23 +10,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-func TestAStoreThatGetsFewCallsIsNamedOnlyForSeveralLongWaitsInARow(t *testing.T) {
-	const quick, long = 10 * time.Millisecond, 900 * time.Millisecond
-	var w PeerHealth
-	for i, second := range []struct {
-		wait  time.Duration
-		named bool
-	}{{long, false}, {long, false}, {quick, false}, {long, false}, {long, false}, {long, true}, {long, true}, {quick, false}} {
-		w.note("a", rpc.KindWrite, quick, nil)
-		w.note("b", rpc.KindWrite, quick, nil)
-		w.note("c", rpc.KindWrite, second.wait, nil)
-		slow, silent := w.takeSlow()
-		if slices.Contains(slow, "c") != second.named || len(slow) > 1 || len(silent) > 0 {
-			t.Errorf("in second %d, %v are slow and %v silent", i, slow, silent)
-		}
-	}
-}
-
 func TestTheRouteToAStore(t *testing.T) {
 	type step func(h *PeerHealth)
 	silence := func(h *PeerHealth) { h.beginScouting("s", 0) }
@@ -69,33 +52,27 @@ func TestTheRouteToAStore(t *testing.T) {
 }
 
 func TestWhichStoresAreNamedToControl(t *testing.T) {
-	const quick, long, none = 10 * time.Millisecond, 500 * time.Millisecond, -1
 	for name, c := range map[string]struct {
-		kind         rpc.Kind
-		waits        [3]time.Duration // of a, b and c
-		slow, silent string
+		kind            rpc.Kind
+		answers, silent string // of a, b and c
 	}{
-		"all are quick":         {rpc.KindWrite, [...]time.Duration{quick, quick, quick}, "", ""},
-		"one is slow":           {rpc.KindWrite, [...]time.Duration{quick, quick, long}, "c", ""},
-		"all are slow":          {rpc.KindWrite, [...]time.Duration{long, long, long}, "", ""},
-		"one is silent":         {rpc.KindWrite, [...]time.Duration{quick, quick, none}, "c", "c"},
-		"most are beyond a cut": {rpc.KindProbe, [...]time.Duration{quick, none, none}, "bc", "bc"},
-		"this node is cut off":  {rpc.KindProbe, [...]time.Duration{none, none, none}, "", ""},
-		"a probe is slow":       {rpc.KindProbe, [...]time.Duration{quick, quick, long}, "", ""},
-		"a read may take long":  {rpc.KindQuery, [...]time.Duration{quick, long, none}, "", ""},
+		"all answer":            {rpc.KindWrite, "abc", ""},
+		"one is silent":         {rpc.KindWrite, "ab", "c"},
+		"most are overloaded":   {rpc.KindWrite, "a", ""},
+		"most are beyond a cut": {rpc.KindProbe, "a", "bc"},
+		"this node is cut off":  {rpc.KindProbe, "", ""},
+		"a read may take long":  {rpc.KindQuery, "ab", ""},
 	} {
 		var h PeerHealth
-		for range leastLong {
-			for i, wait := range c.waits {
-				var err error
-				if wait == none {
-					err = errBypassed
-				}
-				h.note("abc"[i:i+1], c.kind, wait, err)
+		for _, store := range []string{"a", "b", "c"} {
+			var err error
+			if !strings.Contains(c.answers, store) {
+				err = errBypassed
 			}
+			h.note(store, c.kind, err)
 		}
-		if slow, silent := h.takeSlow(); strings.Join(slow, "") != c.slow || strings.Join(silent, "") != c.silent {
-			t.Errorf("%s: %v are slow and %v silent", name, slow, silent)
+		if silent := h.takeSilent(); strings.Join(silent, "") != c.silent || len(h.takeSilent()) > 0 {
+			t.Errorf("%s: %v are silent", name, silent)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 		if report != nil {
 			view := a.View()
 			report.Position, report.Hash, report.Horizon = view.Position(), view.Timeline.Hash(), view.Clock.Horizon
-			report.Slow, report.Silent = a.SlowStores()
+			report.Silent = a.SilentStores()
 			err := a.report(section.deputy, func() []byte {
 				// An attempt at a dead leader takes a second, and control would take an old reading for a change of the clock.
 				report.Clock, report.Uptime = a.Runtime.Now(), a.Runtime.Elapsed()-started

@@ -270,7 +270,9 @@ func (l *layout) narrowestFor(load float64) int {
 	forMeters := int(math.Ceil(float64(l.width()) * fullest / easyTable))
 	f := &l.planner.front
 	forLoad := groupsFor(narrowingMargin*load, f.bearable)
-	safe := groupsFor(safeMargin*load, min(f.bearable, f.latest.bearable()))
+	// Where many meters report on the same instant, the latest work swings within each period, and one low figure would restart the wait.
+	usual := gauging{f.usualWork, f.latest.busy}
+	safe := groupsFor(safeMargin*load, min(f.bearable, usual.bearable()))
 	// Only a change of width or load shows how much of the cost is for messages, so a first step is taken on trial.
 	switch {
 	case !f.narrow:

@@ -265,6 +265,13 @@ func TestTheFrontLeavesAStoreThatIsRobbedOrDead(t *testing.T) {
 	}
 }
 
+func TestTheFrontLeavesAStoreThatHasGivenWay(t *testing.T) {
+	f := narrowFarm(t, 0.03)
+	slow := f.view.Groups[f.view.Timeline.Current()[0].Group].Leader
+	f.machines[slow].slowDisk = true
+	f.leaves(slow, blindReturn+effectTime)
+}
+
 func TestTheFrontStopsFleeingWhereEveryLeaderIsSoonRobbed(t *testing.T) {
 	f := narrowFarm(t, 0.03)
 	flee := func(d time.Duration) (schemes int) {

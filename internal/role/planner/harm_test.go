@@ -46,17 +46,34 @@ func TestADeathAtThePeakMovesNoMeter(t *testing.T) {
 	}
 }
 
+func (f *farm) reportsSlow(store string) bool {
+	return slices.ContainsFunc(f.Problems(), func(p cluster.Problem) bool { return p.Kind == "slow_store" && strings.Contains(p.Message, store) })
+}
+
+func TestAStoreThatHasGivenWayForItsDiskIsReportedAndControlMovesNothing(t *testing.T) {
+	f := steadyFarm(t, 12, 0.7)
+	changes := len(f.changes)
+	f.machines["s0004"].slowDisk = true
+	f.run(10 * time.Minute)
+	if len(f.changes) > changes || f.moved > 0 || !f.reportsSlow("s0004") {
+		t.Fatalf("%+v\n%v\n%s", f.changes[changes:], f.Problems(), f.reasons())
+	}
+	f.machines["s0004"].slowDisk = false
+	f.gaveWay = map[timeline.GroupID]string{}
+	f.until(5*time.Second, "the problem ends", func() bool { return len(f.Problems()) == 0 })
+}
+
 func TestASlowStoreGivesUpLeadershipBeforeMeters(t *testing.T) {
 	f := steadyFarm(t, 12, 0.55)
 	slow := f.machines["s0004"]
-	slow.speed /= 2
+	slow.taken, slow.speed = slow.disk*92/100, slow.speed/2
 	f.run(6 * time.Second)
 	f.refusesNothing(10*time.Minute, "with half a CPU")
 	if leads := f.census().leads["s0004"]; leads > 0 || f.moved > 0 {
 		t.Fatalf("the store leads %d groups; schemes:\n%s", leads, f.reasons())
 	}
 	slow.speed *= 2
-	f.until(10*time.Minute, "its leadership returns", func() bool { return f.census().leads["s0004"] == 1 })
+	f.until(30*time.Second, "its leadership returns", func() bool { return f.census().leads["s0004"] == 1 })
 }
 
 func TestAVerySlowStoreGivesUpMetersOneStepAtATime(t *testing.T) {
@@ -283,31 +300,6 @@ func TestAHeldSplitStillLetsAHeatwaveBeSpread(t *testing.T) {
 	}
 }
 
-func TestALeadershipReturnsToAStoreWhoseDiskIsMostlyUsed(t *testing.T) {
-	f := steadyFarm(t, 12, 0.55)
-	slow := f.machines["s0004"]
-	slow.taken, slow.speed = slow.disk*92/100, slow.speed/2
-	f.until(time.Minute, "it hands over", func() bool { return f.census().leads["s0004"] == 0 })
-	slow.speed *= 2
-	f.until(10*time.Minute, "its leadership returns", func() bool { return f.census().leads["s0004"] == 1 })
-}
-
-// On one-core machines a second leadership takes a store from 55% to 90%.
-func TestLeadershipsDoNotGoRoundWhereLeadingIsDear(t *testing.T) {
-	f := steadyFarm(t, 12, 0.35)
-	f.leading = 4.5
-	f.run(30 * time.Second)
-	for _, name := range []string{"s0001", "s0004", "s0007", "s0010"} {
-		f.machines[name].speed *= 0.75
-		f.run(40 * time.Second)
-	}
-	for name, leads := range f.census().leads {
-		if leads > 1 {
-			t.Errorf("%s leads %d groups, and is asked for %.0f%% of its CPU", name, leads, 100*f.machines[name].work)
-		}
-	}
-}
-
 func TestAFullCoreThatNoCallerNoticesMovesNothing(t *testing.T) {
 	f := steadyFarm(t, 12, 0.45)
 	changes := len(f.changes)
@@ -318,22 +310,16 @@ func TestAFullCoreThatNoCallerNoticesMovesNothing(t *testing.T) {
 	}
 }
 
-func TestALeadershipReturnsSoonAfterAShortageOfCPU(t *testing.T) {
-	f := steadyFarm(t, 12, 0.55)
-	f.machines["s0004"].speed /= 2
-	f.until(5*time.Second, "it hands over", func() bool { return f.census().leads["s0004"] == 0 })
-	f.machines["s0004"].speed *= 2
-	f.until(30*time.Second, "its leadership returns", func() bool { return f.census().leads["s0004"] == 1 })
-}
-
-func TestAStoreWithASlowDiskHandsOverInABusyClusterAndIsSeldomTriedAgain(t *testing.T) {
+func TestAStoreThatRoutersCannotReachHandsOverAndIsSeldomTriedAgain(t *testing.T) {
 	f := steadyFarm(t, 12, 0.7)
-	f.machines["s0004"].slowDisk = true
-	f.until(5*time.Second, "it hands over", func() bool { return f.census().leads["s0004"] == 0 })
-	changes := len(f.changes)
-	f.run(10 * time.Minute)
-	if len(f.changes)-changes > 4 || f.moved > 0 {
-		t.Fatalf("%+v\n%s", f.changes[changes:], f.reasons())
+	f.machines["s0004"].taken = f.machines["s0004"].disk * 92 / 100
+	leads := func() bool { return f.census().leads["s0004"] > 0 }
+	for _, wait := range []time.Duration{2 * time.Minute, 4 * time.Minute} {
+		f.silent = []string{"s0004"}
+		f.until(5*time.Second, "it hands over", func() bool { return !leads() && f.reportsSlow("s0004") })
+		f.silent = nil
+		f.stays(wait, "it leads nothing", func() bool { return !leads() })
+		f.until(time.Minute, "its leadership returns", leads)
 	}
 }
 

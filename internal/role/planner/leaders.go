@@ -14,85 +14,57 @@ const maxLeaderChains, maxChainLength = 64, 12
 // Routers' packets and queries follow the leader. It was measured on one-core machines, and is less on large ones.
 const leadershipCost = 0.4
 
-// relieve has a store that lags hand over one leadership if it is short of CPU, and otherwise all
-// of them. A busy CPU that no caller notices moves nothing, since a handover also wakes a resting
-// replica.
+// relieve has other members lead the groups of each store with a handicap, even while those are short of a member.
 func (r *roster) relieve() {
 	p := r.planner
 	for _, h := range r.ready {
-		cause := h.state.lag
-		if cause == notLagging || cause == shortOfCPU && !h.state.rested(p.now) {
+		if h.state.handicap == noHandicap {
 			continue
 		}
-		for t, heir := r.bestHeir(h); t != nil; t, heir = r.bestHeir(h) {
-			// A store that only gives up leaderships beyond its share is not marked as
-			// having yielded, so it may be given them again.
-			if r.acting(h) <= r.acting(heir)+1 || cause != shortOfCPU {
-				h.state.yield(p.now)
+		for _, t := range h.teams {
+			leads := t.leader == h || r.standIn(t) == h
+			if !leads || t.record == nil || t.change.Reason != "" {
+				continue
 			}
-			t.lead(heir, fmt.Sprintf("store %s %s", h.Name, lagReasons[cause]))
-			h.state.relieved, heir.state.relieved, heir.state.yielded = p.now, p.now, max(0, heir.state.yielded-1)
-			if cause == shortOfCPU {
-				break
+			if heir := r.bestHeir(t, h); heir != nil {
+				t.lead(heir, fmt.Sprintf("store %s %s", h.Name, handicapReasons[h.state.handicap]))
+				h.state.yield()
+				heir.state.yielded = max(0, heir.state.yielded-1)
+				if h.state.relieved, heir.state.relieved = p.now, p.now; h.state.handicap != outworked {
+					p.disturbances.slowedAt = p.now
+				}
 			}
-			p.disturbances.slowedAt = p.now
 		}
 	}
 }
 
-// bestHeir returns the group that h does best to hand over, and to whom, or nil.
-func (r *roster) bestHeir(h *host) (best *team, heir *host) {
-	for _, t := range h.teams {
-		// A leader that cannot do its job goes even while the group is short of a member.
-		urgent := h.state.lag == unreachable || h.state.lag == bucketless
-		leads := t.leader == h || urgent && r.standIn(t) == h
-		if !leads || t.record == nil || t.change.Reason != "" || !urgent && !r.steady(t) {
-			continue
-		}
-		for _, m := range t.members {
-			if m != h && r.mayInherit(t, h, m) && (best == nil || r.cpuAsHeir(m) < r.cpuAsHeir(heir)) {
-				best, heir = t, m
-			}
+// bestHeir returns the member that should lead t in place of h, or nil.
+func (r *roster) bestHeir(t *team, h *host) (heir *host) {
+	for _, m := range t.members {
+		if m != h && r.mayInherit(t, h, m) && (heir == nil || r.cpuAsHeir(m) < r.cpuAsHeir(heir)) {
+			heir = m
 		}
 	}
-	return best, heir
+	return heir
 }
 
-// mayInherit reports whether a member can lead t in place of h. The member that stands by is
-// preferred: it applies the log already, and h then rests, which saves it that work. Any other
-// member, or one that has had to yield, takes over only to even out the leaderships.
+// mayInherit reports whether a member can lead t in place of h. Where writes wait, the member that stands by is preferred, since it
+// applies the log already.
 func (r *roster) mayInherit(t *team, h, heir *host) bool {
-	state, standsBy := heir.state, heir == t.after(h)
 	if !r.fitToLead(t, heir) {
 		return false
 	}
-	faulty := state.yielded > 0 && state.yieldedFor != shortOfCPU
-	switch {
-	case h.state.lag == unreachable: // any leader is better than that
-		return standsBy || !r.fitToLead(t, t.after(h))
-	case h.state.lag == bucketless:
-		return !faulty && !state.coldless.on
-	case h.state.lag == slowDevice:
-		return standsBy && !faulty && !state.choked.on
-	case faulty || !state.rested(r.planner.now):
-		return false
-	case r.acting(heir)+1 < r.acting(h):
-		return r.cpuAsHeir(heir) < h.state.busy()
+	switch h.state.handicap {
+	case unreachable:
+		return heir == t.after(h) || !r.fitToLead(t, t.after(h))
+	case outworked:
+		return heir.Name == r.planner.groups[t.record.ID].leader
 	}
-	// The heir must end up less busy than h is, and the resting member needs the CPU
-	// to start applying.
-	most := cpuFull
-	if r.planner.disturbances.refusing() {
-		most = cpuOverfull
-	}
-	roomless := func(m *host) bool {
-		return m != h && (r.cpuAsHeir(m) >= most || m.state.choked.on || m.state.lag != notLagging)
-	}
-	return standsBy && state.yielded == 0 && !slices.ContainsFunc(t.members, roomless)
+	return heir.state.yielded == 0 && !heir.state.coldless.on
 }
 
 func (r *roster) fitToLead(t *team, h *host) bool {
-	return h.canLead() && h.state.lag == notLagging && r.planner.groups[t.record.ID].copies[h.Name].caughtUp
+	return h.canLead() && h.state.handicap == noHandicap && r.planner.groups[t.record.ID].copies[h.Name].caughtUp
 }
 
 // cpuAsHeir returns how busy a store would be if it led one group more.
@@ -202,9 +174,6 @@ func (r *roster) passOn(burden int) (handovers int, found bool) {
 					queue = append(queue, next)
 					continue
 				}
-				if handovers > 0 && !r.gainsFrom(next, firstGiver(next, via)) {
-					continue
-				}
 				for via[next] != nil {
 					previous := via[next].leader
 					via[next].lead(next, "leadership was uneven")
@@ -215,24 +184,6 @@ func (r *roster) passOn(burden int) (handovers int, found bool) {
 		}
 	}
 	return 0, false
-}
-
-func firstGiver(h *host, via map[*host]*team) *host {
-	for via[h] != nil {
-		h = via[h].leader
-	}
-	return h
-}
-
-// gainsFrom reports whether evenness is worth having one store lead a group more, and another a group fewer. A slow machine
-// seems at ease while it leads little, so a taker that has lately had to yield must not end up busier than the giver is. One that has
-// run short of CPU twice takes none while it is at all busy, though it may still relieve a store that lags.
-func (r *roster) gainsFrom(taker, giver *host) bool {
-	if taker.state.returnWait == 0 || r.cpuAsHeir(taker) < cpuLow/2 {
-		return true
-	}
-	relapsed := taker.state.yieldedFor == shortOfCPU && taker.state.returnWait > firstReturn
-	return r.cpuAsHeir(taker) <= giver.state.busy() && !relapsed
 }
 
 func (t *team) lead(h *host, reason string) {

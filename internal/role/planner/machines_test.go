@@ -44,6 +44,8 @@ type farm struct {
 	copied    map[uint64]int64 // by replica, for those still being copied
 	backlog   map[timeline.GroupID]float64
 	meters    map[timeline.GroupID]float64 // those that it has had in the last late window, in steps of one window
+	gaveWay   map[timeline.GroupID]string  // the named leader in whose place the standby leads
+	silent    []string                     // the stores that do not answer the router
 	lines     cluster.Lines
 	scattered int64                        // of each 100 requests, how many the router calls that
 	leading   float64                      // what a point costs its leader
@@ -55,6 +57,7 @@ func newFarm(w *world, partitions int, busy float64) *farm {
 	f := &farm{
 		world: w.form(partitions), machines: map[string]*machine{}, bytes: map[timeline.GroupID]int64{}, copied: map[uint64]int64{},
 		backlog: map[timeline.GroupID]float64{}, arrivals: map[timeline.GroupID]float64{}, lines: cluster.Lines{Stored: 1}, leading: leaderCost,
+		gaveWay: map[timeline.GroupID]string{},
 	}
 	stores, _ := w.loads()
 	for name := range stores {
@@ -87,6 +90,9 @@ func (f *farm) serving(g *cluster.Group) (members []cluster.Member) {
 		}
 	}
 	slices.SortStableFunc(members, func(a, b cluster.Member) int { return oneIf(f.catchingUp(a.Node)) - oneIf(f.catchingUp(b.Node)) })
+	if f.gaveWay[g.ID] == g.Leader && len(members) >= 2 && members[0].Node == g.Leader {
+		members[0], members[1] = members[1], members[0]
+	}
 	return members
 }
 
@@ -134,23 +140,29 @@ func (f *farm) second() {
 		}
 	}
 	f.lines.Requests, f.lines.Scattered = f.lines.Requests+100, f.lines.Scattered+f.scattered
-	f.Observe(f.clock, &cluster.Report{Identity: cluster.Identity{Name: "router"}, Lines: f.lines, Slow: f.slowLeaders()})
+	f.Observe(f.clock, &cluster.Report{Identity: cluster.Identity{Name: "router"}, Lines: f.lines, Silent: f.silent})
+	for i := range groups {
+		f.giveWay(&groups[i], cost[groups[i].ID])
+	}
 }
 
-// slowLeaders returns the leaders whose core is full or whose disk is slow. Where most are, a router names none.
-func (f *farm) slowLeaders() (slow []string) {
-	for _, g := range dataGroups(f.view) {
-		if members := f.serving(&g); len(members) >= 2 {
-			m := f.machines[members[0].Node]
-			if m.work > 0.97 || m.slowDisk {
-				slow = append(slow, members[0].Node)
-			}
+// giveWay does what a group's members do by themselves. A leader with no time passes its lead to the standby, if that would have some
+// left, and takes it back once it would have a fifth. One with a slow disk passes it on in any case.
+func (f *farm) giveWay(g *cluster.Group, cost float64) {
+	members := f.serving(g)
+	if len(members) < 2 || f.frozen {
+		return
+	}
+	leader, heir := f.machines[members[0].Node], f.machines[members[1].Node]
+	added := cost * (f.leading - 1)
+	left := 1 - heir.work - added/heir.speed
+	isShort, isDue := leader.work > 0.97 && left >= 0.1, f.gaveWay[g.ID] == g.Leader && left >= 0.2
+	if !heir.slowDisk && (leader.slowDisk || isShort || isDue) {
+		if delete(f.gaveWay, g.ID); members[0].Node == g.Leader {
+			f.gaveWay[g.ID] = g.Leader
 		}
+		leader.work, heir.work = leader.work-added/leader.speed, 1-left
 	}
-	if 2*len(slow) > len(dataGroups(f.view)) {
-		return nil
-	}
-	return slow
 }
 
 func (f *farm) serve(g *cluster.Group, offered float64) {

@@ -50,6 +50,7 @@ type nodeState struct {
 	usage      cluster.Usage
 	lines      cluster.Lines
 	strain
+	fitness
 	effort
 }
 
@@ -106,8 +107,8 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	p.front.fanOut.count(now, node.lines, r.Lines)
 	node.lines, node.firstHeard = r.Lines, cmp.Or(node.firstHeard, now)
 	node.keepsUp = len(r.Replicas) > 0 && !slices.ContainsFunc(r.Replicas, func(replica cluster.ReplicaReport) bool { return !replica.CaughtUp })
-	for _, addr := range r.Slow {
-		entry(p.blamed, addr).note(now, r.Name, slices.Contains(r.Silent, addr))
+	for _, addr := range r.Silent {
+		entry(p.blamed, addr).note(now, r.Name)
 	}
 	for _, replica := range r.Replicas {
 		g := entry(p.groups, replica.Group)

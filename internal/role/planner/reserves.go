@@ -49,7 +49,8 @@ func (c *churn) add(now time.Duration, fronts float64) {
 // slow reports whether a store has had to give up a leadership, or has been short of something for a while. What happens
 // around an outage says little of the store.
 func (p *Planner) slow(s *nodeState) bool {
-	return s.yielded > 0 && s.relieved > p.outageUntil || s.pressed.lasted(effectTime) && !p.inOutage()
+	struggles := s.deposed.lasted(effectTime) || s.pressed.lasted(effectTime)
+	return s.yielded > 0 && s.relieved > p.outageUntil || struggles && !p.inOutage()
 }
 
 func (l *layout) standing(g *group) standing {

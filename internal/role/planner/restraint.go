@@ -41,7 +41,7 @@ type disturbances struct {
 	faded           time.Duration
 	refusedAt       time.Duration // when the cluster was last refusing
 	shakenAt        time.Duration // when a store last left, returned, or was catching up after that
-	slowedAt        time.Duration // when one last gave up a leadership for its disk or its link
+	slowedAt        time.Duration // when one last lost a leadership for its links
 	troubled        spell
 	totals          [time.Minute / surveyEvery]float64 // the load at each of the last surveys, oldest first
 }

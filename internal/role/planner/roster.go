@@ -29,7 +29,7 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	p.watchFront(view)
 	p.survey(view)
 	p.problems = nil
-	p.watchLag(view)
+	p.watchFitness(view)
 	var changes []GroupChange
 	if len(view.Groups) > 0 && p.hasMajority(view, &view.Groups[cluster.ControlGroup]) {
 		if change := p.controlChange(view); change.Reason != "" {
@@ -199,7 +199,7 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 		crowd := t.inZone(h.Zone, leaver)
 		if t.record != nil && r.planner.tight(h.Name) {
 			awaitedCrowd = min(awaitedCrowd, crowd)
-			if h.state.lag == notLagging && slices.ContainsFunc(t.members, func(m *host) bool { return len(m.teams) > len(h.teams) }) {
+			if h.state.handicap == noHandicap && slices.ContainsFunc(t.members, func(m *host) bool { return len(m.teams) > len(h.teams) }) {
 				lastResort = cmp.Or(lastResort, h)
 			}
 			continue

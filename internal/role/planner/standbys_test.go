@@ -27,19 +27,6 @@ func TestTheGroupsOfALostStoreOrZoneGoToDifferentSurvivors(t *testing.T) {
 	}
 }
 
-func TestAMachineThatStaysSlowIsGivenItsLeadershipBackOnlyOnce(t *testing.T) {
-	f := steadyFarm(t, 15, 0.3)
-	f.leading = 4
-	f.run(30 * time.Second)
-	slow := f.machines["s0004"]
-	slow.speed *= slow.work / 1.05
-	f.until(time.Minute, "it leads nothing", func() bool { return f.census().leads["s0004"] == 0 })
-	changes := len(f.changes)
-	if f.run(10 * time.Minute); len(f.changes) > changes+2 {
-		t.Errorf("there were more handovers: %+v", f.changes[changes:])
-	}
-}
-
 func TestAnEmptyStoreReplacesADeadOneThoughOtherProgramsFillItsProcessor(t *testing.T) {
 	f := steadyFarm(t, 3, 0.4)
 	dead := f.view.Node("s0002")
