@@ -114,3 +114,8 @@ The last are now less far behind: in the heatwave the slowest store's 99th perce
 | One full store holds up all requests | In the collapse one store had no idle time. Every request has points for it | Its lead has no idle heir, so only fewer points for its group would help |
 | Overload still adds work | In the collapse routers were 80% busy. Clients asked each for `/ready` 200 times a second, and a store got 230 calls of queries | Share one check among a process's clients. It is not known whether these are the cause or an effect |
 | Reads starve on a full store | Their 99th percentile is 17 s | Not traced |
+
+## The next question
+
+The runs above kept only counters, so they show that reads starve and that overload adds work, but not why. `main.plan` runs again on the same 100 hosts, with every metric, and with profiles and stacks from before and during the collapse.
+One machine cannot show this, since the collapse needs dear packets and unequal hosts.
