@@ -120,3 +120,7 @@ The price is that, for that minute, one more lost store keeps about three groups
 **A wait of 1,697 ms** had been seen in the prototype, in a cut at 8.1 million points a second. I guessed that the elections of 312 idle groups caused it. They did not: run again, its cut had a p99 of 829 ms with 936 stores, and 791 with 90.
 The *return* had 1,698. Two leaders were over 100% busy as they fed their returning members, and within 0.4 s their other followers stood for election. The new leaders took 0.5 s more to go on without the laggard, and then the lead went back.
 So it was a second failover, which the feeding caused. That run scales bytes up 167 times, which overstates the feeding.
+
+## On separate machines
+
+**The question:** does the front narrow on real hosts, and are writes then quicker? With 12 stores it never did. The smallest cluster that shows it has 72 one-core stores, which allow a front of 18 groups, and 18 routers.
