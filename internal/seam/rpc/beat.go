@@ -80,6 +80,16 @@ func extend(end *atomic.Int64, moment time.Duration) {
 // PassOnDelay returns how long a leader should hold a call that was sent on the beat. However the calls are
 // spread, it then makes at most two entries in a beat, or one if it is crowded.
 func (b *Beat) PassOnDelay(crowded bool) time.Duration {
+	switch Variant() {
+	case 3:
+		return 0
+	case 1, 2:
+		late := min(b.Until(passOn+step), b.Until(passOn+2*step), b.Until(passOn+3*step))
+		if crowded {
+			return late
+		}
+		return min(late, b.Until(passOn))
+	}
 	if crowded {
 		return b.Until(passOn + step)
 	}
@@ -121,3 +131,6 @@ func (r *Request) Age() time.Duration { return r.endpoint.beat.now() - r.header.
 
 // OnBeat reports whether the request's sender was sending on the beat.
 func (r *Request) OnBeat() bool { return r.header.Strike == Struck }
+
+// Variant chooses among rival designs by the wall clock, so that one run on the same hosts compares them.
+func Variant() int64 { return time.Now().Unix() / 10 % 4 }
