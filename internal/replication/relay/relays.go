@@ -83,7 +83,7 @@ func (r *Relays) Passed() int64 { return r.passed.Load() }
 
 // Choose returns the relay for a write of some size to a group's leader, which may be this node. It returns "" if the write is to go by itself.
 func (r *Relays) Choose(group timeline.GroupID, store string, size int) (via string) {
-	if size >= smallCall || store == r.self || !r.endpoint.Beat().IsStriking() {
+	if size >= smallCall || rpc.Variant() == 2 && size >= 2<<10 || store == r.self || !r.endpoint.Beat().IsStriking() {
 		return ""
 	}
 	r.mu.Lock()
@@ -197,6 +197,9 @@ func (r *Relays) route(from *link, it item, isStale bool, now time.Duration) (ow
 // passAnswer queues a store's answer for its caller.
 func (r *Relays) passAnswer(call awaited, answer item, now time.Duration) {
 	l, due := r.link(call.caller), now+answerHold
+	if rpc.Variant() == 3 {
+		due = now + answerHold/4
+	}
 	if l.settle(); l.owed == 0 {
 		due = now
 	}

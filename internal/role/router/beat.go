@@ -40,9 +40,6 @@ func (r *Router) keepTime() {
 		if !r.fewLanes() {
 			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn.
 		}
-		if rpc.Variant() >= 2 {
-			step = min(step, rpc.BeatLength)
-		}
 		r.step.Store(int64(step))
 		if next.stop {
 			return

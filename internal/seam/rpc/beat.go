@@ -81,9 +81,7 @@ func extend(end *atomic.Int64, moment time.Duration) {
 // spread, it then makes at most two entries in a beat, or one if it is crowded.
 func (b *Beat) PassOnDelay(crowded bool) time.Duration {
 	switch Variant() {
-	case 3:
-		return 0
-	case 1, 2:
+	case 1, 2, 3:
 		late := min(b.Until(passOn+step), b.Until(passOn+2*step), b.Until(passOn+3*step))
 		if crowded {
 			return late
