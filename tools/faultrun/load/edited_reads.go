@@ -34,6 +34,7 @@ type editedAnswer struct {
 	From, To     int64
 	RetainedFrom int64 `json:"retained_from"`
 	Complete     bool
+	Warnings     []string
 }
 
 func summaryOf(cell record.Cell) editors.Summary {
@@ -49,6 +50,7 @@ func (c editedCluster) readJSON(call string, form url.Values) (editors.Answer, [
 		return editors.Answer{}, nil, errors.Join(errPartial, err)
 	}
 	answer := editors.Answer{From: got.From, To: got.To, RetainedFrom: got.RetainedFrom}
+	answer.LacksOutskirts = slices.ContainsFunc(got.Warnings, func(w string) bool { return strings.HasPrefix(w, "some readings around the range") })
 	for _, row := range got.Rows {
 		fields := [...]editors.Summary{summaryOf(row.Extra3), summaryOf(row.Extra4)}
 		answer.Rows = append(answer.Rows, editors.Row{
