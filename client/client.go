@@ -126,6 +126,8 @@ type Error struct {
 	cut bool
 	// undecided means that the request may still take effect.
 	undecided bool
+	// groupsFull means that any other router would have refused too.
+	groupsFull bool
 }
 
 func (e *Error) Error() string {
@@ -149,9 +151,11 @@ func readError(resp *http.Response) *Error {
 		return &Error{Status: resp.StatusCode, Message: fmt.Sprintf("%.200s", bytes.TrimSpace(body)), cut: true}
 	}
 	answer.Status, answer.accepted, answer.refused = resp.StatusCode, answer.Accepted, answer.Refused
-	answer.body, answer.undecided = body, answer.Undecided
+	answer.body, answer.undecided, answer.groupsFull = body, answer.Undecided, blamesGroups(resp)
 	return &answer.Error
 }
+
+func blamesGroups(resp *http.Response) bool { return resp.Header.Get(groupsFullHeader) != "" }
 
 func isPage(resp *http.Response) bool {
 	return strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html")
@@ -214,7 +218,7 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 	}
 	if resp.StatusCode/100 != 2 {
 		defer resp.Body.Close()
-		if resp.StatusCode >= http.StatusInternalServerError {
+		if resp.StatusCode >= http.StatusInternalServerError && !blamesGroups(resp) {
 			c.routers.moveOn(router)
 		}
 		return nil, readError(resp)

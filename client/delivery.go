@@ -23,6 +23,7 @@ type delivery struct {
 	// partial means that the last attempt failed only for the partitions of certain lines, and not for lack of room.
 	partial bool
 	tried   tour
+	stays   int
 	// progress, if set, hears of each request that has stored something, and of each that was too slow and is the smallest such.
 	progress func()
 	tooSlow  int64
@@ -74,7 +75,7 @@ func (d *delivery) send(ctx context.Context, p pendingLines) error {
 			d.progress()
 		}
 		if answer, ok := errors.AsType[*Error](err); !ok || answer.Status != http.StatusRequestEntityTooLarge {
-			if err = d.settle(p, err); err != nil {
+			if err = d.settle(p, err); err != nil && !d.staysAfter(err) {
 				d.tried.add(to)
 			}
 			return err
@@ -99,6 +100,17 @@ func (d *delivery) send(ctx context.Context, p pendingLines) error {
 		return err
 	}
 	return cmp.Or(d.send(ctx, second), err)
+}
+
+// staysAfter reports whether a failure leaves the next attempt at the same router. One whose own links are slow also finds the groups
+// full, so its word counts only mostStays times.
+func (d *delivery) staysAfter(err error) bool {
+	const mostStays = 2
+	if answer, ok := errors.AsType[*Error](err); !ok || !answer.groupsFull || d.stays == mostStays {
+		return false
+	}
+	d.stays++
+	return true
 }
 
 // settle records what a request decided. It returns the request's error if that left lines pending.

@@ -36,6 +36,8 @@ const (
 	stoppingHeader = "Wattshed-Stopping"
 	// unreadyHeader is on the answers of one that would fail a check.
 	unreadyHeader = "Wattshed-Unready"
+	// groupsFullHeader is on a refusal for which the stores are to blame. Going to another router would only add new connections to the load.
+	groupsFullHeader = "Wattshed-Groups-Full"
 )
 
 // A router is one of a Config's URLs.

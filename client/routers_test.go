@@ -186,3 +186,29 @@ func TestARouterThatAnswersOtherWritesIsNotChecked(t *testing.T) {
 		t.Error("an old answer stands in for a check")
 	}
 }
+
+func TestAClientStaysWithARouterWhoseGroupsAreFull(t *testing.T) {
+	t.Parallel()
+	var refusals, writes atomic.Int64
+	full := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		status := http.StatusNoContent
+		if writes.Add(1); refusals.Add(-1) >= 0 {
+			w.Header().Set(groupsFullHeader, "true")
+			status = http.StatusServiceUnavailable
+		}
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, `{"refused":[{"reason":"overloaded","retryable":true}]}`)
+	}))
+	t.Cleanup(full.Close)
+	other := newSwitchedRouter(t)
+	c := mustNew(t, Config{URLs: []string{full.URL, other.url}, InOrder: true})
+	refusals.Store(2)
+	writeLine(t, c)
+	assertEqual(t, []int64{writes.Load(), other.writes.Load()}, []int64{3, 0})
+
+	// A write that it keeps refusing tries another, and the next one comes back.
+	refusals.Store(3)
+	writeLine(t, c)
+	writeLine(t, c)
+	assertEqual(t, []int64{writes.Load(), other.writes.Load()}, []int64{7, 1})
+}

@@ -107,7 +107,7 @@ func (r *routers) do(to *router, req *http.Request, patience time.Duration) (*ht
 		return nil, r.blame(to, err)
 	}
 	to.reached.Store(true)
-	if resp.StatusCode/100 == 2 && resp.Header.Get(stoppingHeader) == "" && resp.Header.Get(unreadyHeader) == "" {
+	if (resp.StatusCode/100 == 2 || blamesGroups(resp)) && resp.Header.Get(stoppingHeader) == "" && resp.Header.Get(unreadyHeader) == "" {
 		to.readyAt.Store(time.Now().UnixNano())
 	}
 	r.lastWait.Store(int64(time.Since(start)))

@@ -27,7 +27,7 @@ func (r *Router) keepTime() {
 		made := r.calls.Load() - calls
 		calls += made
 		even := beat.Number()%int64(longStep/rpc.BeatLength) == 0
-		next := r.rhythm.next(int(made), !even, r.door.pressed())
+		next := r.rhythm.next(int(made), !even, r.door.pressed(), r.agent.Crowded())
 		for _, a := range next.answers {
 			a.give(r.rt.Elapsed())
 		}

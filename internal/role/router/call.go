@@ -61,7 +61,7 @@ func (l *lane) dispatch() {
 	dead := l.end(c, answer, failed, rpc.CodeOf(err))
 	for _, a := range c.answered {
 		if a.next != nil {
-			l.take(a.next)
+			l.reserve(a.next, place{use: 1})
 			l.offer(a.next)
 		} else {
 			a.request.release()
@@ -153,7 +153,7 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	c.settle(answer.Outcomes, failed)
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	for class, points := range c.points {
-		l.admitted[class].Add(-int64(points))
+		l.charged[class].Add(-int64(points))
 	}
 	now := l.router.rt.Elapsed()
 	if failed == nil {
@@ -172,6 +172,7 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	if len(l.calls) == 0 {
 		l.awaitedFrom.Store(math.MaxInt64)
 	}
+	l.advanceLine()
 	if l.router.atOnce() && len(l.calls) == eagerCalls-1 {
 		l.start()
 	}

@@ -42,10 +42,14 @@ func (r *rig) newCrowd(routers, groups int) *crowd {
 
 func (c *crowd) scattered(points int) (body []byte) {
 	for range points {
-		c.serial++
-		body = fmt.Appendf(body, "r,meter=%03d/%d load=1 %d\n", c.Random.IntN(c.groups), c.serial, c.Now())
+		body = c.appendLine(body, c.Random.IntN(c.groups), c.Now())
 	}
 	return body
+}
+
+func (c *crowd) appendLine(body []byte, group int, stamp int64) []byte {
+	c.serial++
+	return fmt.Appendf(body, "r,meter=%03d/%d load=1 %d\n", group, c.serial, stamp)
 }
 
 // run sends requests to each of the first few routers at random moments, and returns their waits in order.

@@ -11,15 +11,16 @@ import (
 )
 
 // A sender repeats its whole batch if any part is refused. If each full group chose for itself, they would all work on different
-// requests, and few would be stored whole. So a request takes the credit of all its groups at one moment, or waits at the door.
+// requests, and few would be stored whole. So a request takes its places in all its lanes at one moment, or waits at the door.
 // What has passed the door is never refused for overload.
 //
 // But one group's trouble must hold up no other. So points for groups that are at ease go ahead, and the others wait neither for a
 // group that is silent, nor for a few that are always full. See journal/door.md.
 
 const (
-	// From its arrival, a write waits to be parsed for queuedFor, and for credit for heldFor. That leaves time to store it within 1.5 s.
-	queuedFor, heldFor = 850 * time.Millisecond, 1100 * time.Millisecond
+	// From its arrival, a write waits to be parsed for queuedFor, and at the door for heldFor. Once a part of it has gone ahead, a refusal
+	// would waste that work, so the rest waits for restHeldFor. That leaves time to store it within 2 s.
+	queuedFor, heldFor, restHeldFor = 850 * time.Millisecond, 1100 * time.Millisecond, 1600 * time.Millisecond
 	// A group that has left its calls unanswered for silence is probably choosing a leader. Waits for it do not count, but a write is
 	// parsed within longestQueued, and its points are sent at least lastChance before its deadline.
 	silence, longestQueued, lastChance = 500 * time.Millisecond, 3 * time.Second, 200 * time.Millisecond
@@ -39,7 +40,9 @@ type door struct {
 	held     []*waiter        // by place
 	wanted   [classes][]*lane // those that they wait for
 	laggards [classes]int     // how many lanes lag
-	looking  bool             // a task is about to look through them
+	refused  refusedParts
+	flood    flood
+	looking  bool // a task is about to look through them
 }
 
 // A posting is a sealed chain, and the lane that it is for.
@@ -56,6 +59,8 @@ type waiter struct {
 	deadline time.Duration // the request's
 	splitAt  time.Duration // when its first postings went ahead, if split is set
 	split    bool
+	// repeat says that a part of it was refused before, when the rest was stored. Nothing is gained by sending that ahead again.
+	repeat bool
 }
 
 // mostFull reports whether requests of a class wait for most of the groups.
@@ -73,6 +78,7 @@ func (d *door) pressed() bool {
 func (d *door) enter(w waiter, passed []posting, now time.Duration) []posting {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	w.repeat = d.refused.includeAny(w.postings, now)
 	if passed = d.try(&w, passed, now); len(w.postings) > 0 {
 		kept := w
 		kept.postings = slices.Clone(w.postings)
@@ -83,62 +89,91 @@ func (d *door) enter(w waiter, passed []posting, now time.Duration) []posting {
 	return passed
 }
 
-// try moves the postings that may go from a waiter to passed, and takes their credit.
+// try moves the postings that may go from a waiter to passed, and keeps their places in the lanes.
 func (d *door) try(w *waiter, passed []posting, now time.Duration) []posting {
 	var blocked [companies]bool
+	linesOpen := w.linesOpen()
 	for _, p := range w.postings {
-		if !w.hasCredit(p) {
+		if !d.finds(w, p, linesOpen, now) {
 			blocked[d.companyOf(p, now)] = true
 		}
 	}
+	staysWhole := (w.repeat || d.flood.lasts(now)) && (blocked[usual] || blocked[laggard])
 	before := len(passed)
 	w.postings, passed = takeOut(w.postings, passed, func(p posting) bool {
-		if blocked == [companies]bool{} {
-			return true
+		if blocked == [companies]bool{} || staysWhole {
+			return !staysWhole
 		}
 		if company := d.companyOf(p, now); blocked[company] && company != silent {
 			return p.to.bears(p.first.class, atEase)
 		}
-		return w.hasCredit(p)
+		return d.finds(w, p, linesOpen, now)
 	})
 	if len(passed) > before && !w.split {
 		w.split, w.splitAt = true, now
 	}
 	for _, p := range passed[before:] {
-		p.to.take(p.first)
+		p.to.reserve(p.first, w.place.inLine(now))
 	}
 	for _, p := range w.postings {
-		if c := p.first.class; !p.to.demands[c].wanted {
-			p.to.demands[c].wanted = true
-			d.wanted[c] = append(d.wanted[c], p.to)
+		// A repeat that waits only for laggards keeps nobody from the other groups.
+		if demand := &p.to.demands[p.first.class]; !demand.wanted && (blocked[usual] || d.companyOf(p, now) != usual) {
+			demand.wanted = true
+			d.wanted[p.first.class] = append(d.wanted[p.first.class], p.to)
 		}
 	}
 	return passed
 }
 
-func (w *waiter) hasCredit(p posting) bool {
-	switch c := p.first.class; {
-	case w.place.isModest():
-		return p.to.bears(c, w.place.overdraft())
+// linesOpen reports whether a waiter may join lines. They are for groups that are behind the rest. If nearly all are short of credit,
+// a line would only make every write wait for longer.
+func (w *waiter) linesOpen() bool {
+	withCredit := 0
+	for _, p := range w.postings {
+		if p.to.bears(p.first.class, allCharged) {
+			withCredit++
+		}
+	}
+	return leastWithCredit*withCredit >= len(w.postings)
+}
+
+// finds reports whether a posting finds credit in its lane, or else a place in the line if lines are open.
+func (d *door) finds(w *waiter, p posting, linesOpen bool, now time.Duration) bool {
+	switch c, overdraft := p.first.class, w.place.overdraft(); {
+	case w.place.isModest() && p.to.hasCredit(c, overdraft) && p.to.bears(c, fullLine+overdraft):
+		return true
 	case p.to.demands[c].wanted:
 		return p.to.bears(c, atEase) // The rest is kept for those that wait.
+	case linesOpen:
+		return !d.isFull(p.to, c, now)
 	default:
-		return p.to.bears(c, 1)
+		return p.to.bears(c, allCharged)
 	}
+}
+
+// isFull reports whether a lane has neither credit nor a place in its line. One that is silent or refuses early has no line.
+func (d *door) isFull(l *lane, c class, now time.Duration) bool {
+	if l.isSilent(now) || l.demands[c].lags && !d.refused.comeAgain(now) {
+		return !l.bears(c, allCharged)
+	}
+	return !l.bears(c, fullLine)
 }
 
 // hasExpired reports whether a waiter has waited for long enough.
 func (d *door) hasExpired(w *waiter, now time.Duration) bool {
-	onlyLaggards := true
+	freesSender := w.split && !w.place.isModest() && now-w.splitAt > laggardsHeldFor && !d.refused.comeAgain(now)
 	for _, p := range w.postings {
 		company := d.companyOf(p, now)
 		if company == silent {
 			w.since, w.split = now, false
 		}
-		onlyLaggards = onlyLaggards && company == laggard
+		freesSender = freesSender && company == laggard
 	}
-	holdsUpSender := onlyLaggards && w.split && !w.place.isModest() && now-w.splitAt > laggardsHeldFor
-	return holdsUpSender || now-w.since > heldFor || w.deadline-now < lastChance
+	limit := heldFor
+	if w.split {
+		limit = restHeldFor
+	}
+	return freesSender || now-w.since > limit || w.deadline-now < lastChance
 }
 
 // countFull publishes how many lanes are wanted.
@@ -181,6 +216,7 @@ func (d *door) look(now time.Duration) (failover bool) {
 		expired := len(w.postings) > 0 && (room < 0 || d.hasExpired(w, now))
 		if expired {
 			refused = append(refused, w)
+			d.refused.add(w)
 		} else {
 			room -= w.memory()
 		}

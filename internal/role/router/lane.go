@@ -18,7 +18,7 @@ const eagerCalls = 8
 // or one with leastPressing that is short of credit.
 const fullLane, leastPressing = 96 << 10, 4 << 10
 
-// A lane gathers the parcels for a replica group that have passed the door, and sends them in each step.
+// A lane has the parcels for a replica group that have passed the door. They wait in its line for credit, and then go together in the next step.
 type lane struct {
 	router *Router
 	// send makes one call, and returns an encoded batch.Answer.
@@ -26,9 +26,9 @@ type lane struct {
 	// down is why the group is taken for dead, or nil. Parcels are then refused at once.
 	down atomic.Pointer[failure]
 
-	// credit is how many points may have passed the door and have no answer. admitted counts those, by class.
-	credit   atomic.Int64
-	admitted [classes]atomic.Int64
+	// credit is how many points may have left the line and have no answer. charged counts those, and lined the points in the line.
+	credit         atomic.Int64
+	charged, lined [classes]atomic.Int64
 	// ramp bounds those that are backfill. Late points need none, since their leader makes them yield.
 	ramp ramp
 	// awaitedFrom is since when the lane has had calls and no answer. It is the highest time while it has no calls.
@@ -38,9 +38,10 @@ type lane struct {
 	muteness muteness
 
 	mu         sync.Mutex // taken before a request's
-	parcels    []*parcel  // that wait to be sent
-	points     int        // in those
-	pace       int        // the beats from one call to the next, as the leader asks
+	line       [classes][]*parcel
+	parcels    []*parcel // that have credit, and wait to be sent
+	points     int       // in those
+	pace       int       // the beats from one call to the next, as the leader asks
 	calls      []*call
 	starting   bool // a task is about to make a call
 	answeredAt time.Duration
@@ -60,24 +61,6 @@ func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), for
 	return l
 }
 
-// A lane is at ease while it uses less than this part of its credit.
-const atEase = 0.5
-
-// bears reports whether the lane can take points of a class within a part of its credit. They may overdraw that, so any size gets through.
-// Live points never wait for backfill at the door. They do in the group, so backfill fills only two thirds of the credit.
-func (l *lane) bears(c class, part float64) bool {
-	limit, own := max(1, int64(part*float64(l.credit.Load()))), l.admitted[c].Load()
-	switch {
-	case l.down.Load() != nil:
-		return true // and refuses them at once
-	case c != backfill:
-		return own < limit
-	case float64(own) >= part*float64(l.ramp.points.Load()):
-		return false
-	}
-	return own <= limit/floorShare || own+l.admitted[live].Load() < limit*2/3
-}
-
 // setCredit takes a leader's grant, which is meant for batch.CreditSpan in flight. Too few points to go off the beat also wait for
 // the step, so the lane allows for that. It needs the lock.
 func (l *lane) setCredit(granted int) {
@@ -86,35 +69,22 @@ func (l *lane) setCredit(granted int) {
 	l.credit.Store(int64(granted) + min(waiting, leastPressing))
 }
 
-// take charges a parcel to the credit.
-func (l *lane) take(p *parcel) { l.admitted[p.class].Add(int64(len(p.lines))) }
-
 func (l *lane) isSilent(now time.Duration) bool {
 	return time.Duration(l.awaitedFrom.Load()) <= now-silence
 }
 
-// offer queues a parcel that has taken its credit, or refuses its chain.
-func (l *lane) offer(p *parcel) {
-	if failed := l.down.Load(); failed != nil {
-		l.drop(p, failed).release()
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+// gather charges a parcel to the credit, and has it go with the next call. It needs the lock.
+func (l *lane) gather(p *parcel) {
+	l.lined[p.class].Add(-int64(len(p.lines)))
+	l.charged[p.class].Add(int64(len(p.lines)))
 	l.parcels = append(l.parcels, p)
 	l.points += len(p.lines)
 	// Points that wait for the step would leave the group idle, if they hold much of a credit that is short.
-	pressing := int64(l.points) >= max(leastPressing, l.credit.Load()/4) && !l.bears(p.class, atEase)
+	pressing := int64(l.points) >= max(leastPressing, l.credit.Load()/4) && !l.hasCredit(p.class, atEase)
 	eager := l.router.atOnce() && !l.starting && len(l.calls) < eagerCalls
 	if l.points >= fullLane || pressing || eager && l.router.takeCall() {
 		l.start()
 	}
-}
-
-// drop refuses a parcel that has taken its credit, and returns the request, which the caller must release.
-func (l *lane) drop(p *parcel, failed *failure) *request {
-	l.admitted[p.class].Add(-int64(len(p.lines)))
-	return p.fail(failed)
 }
 
 // waiting reports whether the lane has parcels to send in the beat with a number.
@@ -159,8 +129,13 @@ func (l *lane) sweep(now time.Duration) {
 	l.parcels, unsent = takeOut(l.parcels, unsent, isOver)
 	for _, p := range unsent {
 		l.points -= len(p.lines)
-		ended = append(ended, l.drop(p, cmp.Or(down, stalled)))
+		l.charged[p.class].Add(-int64(len(p.lines)))
 	}
+	unsent = l.leaveLine(unsent, isOver)
+	for _, p := range unsent {
+		ended = append(ended, p.fail(cmp.Or(down, stalled)))
+	}
+	l.advanceLine()
 	l.mu.Unlock()
 	for _, q := range ended {
 		q.release()

@@ -34,8 +34,9 @@ type parcel struct {
 	router  *Router
 	request *request // nil once the request has given up on it
 	class   class
-	size    int // its bytes in memory
-	weight  int // the bytes of its records
+	place   place // in the lane's line
+	size    int   // its bytes in memory
+	weight  int   // the bytes of its records
 }
 
 var (

@@ -18,20 +18,29 @@ const (
 	// A sender that uses less than one part in modestShare of the typical does not cause the overload, and may overdraw a credit
 	// by up to mostOverdraft times.
 	modestShare, mostOverdraft = 4, 1.5
+	// One part in lineShare of a handicap counts in a lane's line, up to mostInLine.
+	lineShare, mostInLine = 3, 1200 * time.Millisecond
 	// fairnessFade is what is left, after a beat, of a write's weight in what is typical. That halves in about a second.
 	fairnessFade = 0.97
 )
 
 // A place orders the writes that wait.
 type place struct {
-	at  time.Duration // the earliest goes first
-	use float64       // its sender's, as a multiple of the typical
+	at       time.Duration // the earliest goes first
+	handicap time.Duration // which at includes
+	use      float64       // its sender's, as a multiple of the typical
 }
 
 func (p place) isModest() bool { return modestShare*p.use < 1 }
 
-// overdraft returns the multiple of a credit that a modest write may use. It is most for the least, so many cannot use it up.
-func (p place) overdraft() float64 { return 1 + mostOverdraft*(1-modestShare*p.use) }
+// overdraft returns the multiple of a credit that a write may use. It is most for the most modest, so many cannot use it up.
+func (p place) overdraft() float64 { return 1 + mostOverdraft*max(0, 1-modestShare*p.use) }
+
+// inLine returns the place in the lanes' lines of a write that passes the door now. Its other groups will work on it, so it must not
+// be passed for long.
+func (p place) inLine(now time.Duration) place {
+	return place{at: now + min(p.handicap/lineShare, mostInLine), use: p.use}
+}
 
 // fairness knows what is typical of one class's recent writes. Each counts by its cost.
 type fairness struct {
@@ -47,7 +56,8 @@ func (f *fairness) place(since, age time.Duration, cost int64, used float64) pla
 	use := used + min(own, f.costs/f.weight)
 	f.uses += own * use
 	ratio := min(use*f.weight/f.uses, 1000)
-	return place{since + time.Duration(ratio*float64(typicalHandicap+age)), ratio}
+	handicap := time.Duration(ratio * float64(typicalHandicap+age))
+	return place{since + handicap, handicap, ratio}
 }
 
 func (f *fairness) fade() {

@@ -53,7 +53,7 @@ func (r *Router) obstacle() (reason point.Outcome, detail string) {
 func (r *Router) Shed(reason point.Outcome, detail string) Result {
 	r.shed.Add(1)
 	r.askedAt.Store(int64(r.rt.Elapsed()))
-	return Result{Refused: []Refusal{{Reason: reason, Detail: detail}}}
+	return Result{Refused: []Refusal{{Reason: reason, Detail: detail}}, GroupsFull: detail == groupsBehind}
 }
 
 // MeterTag returns the cluster's, or "" until the cluster has formed.

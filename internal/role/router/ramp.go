@@ -15,6 +15,8 @@ const (
 	rampFoot, rampLasts = 2048, 2 * time.Second
 	// A call is slow if it took rampSlack longer than the quickest since then.
 	rampSlack = 40 * time.Millisecond
+	// Calls are also slow now and then because some host pauses. Only slowInARow of them show a queue.
+	slowInARow = 4
 	// In each round of slow calls, a ramp grows by one part in slowRise, or shrinks by one in fall.
 	slowRise, fall = 16, 4
 	// Live points are many if they are one in manyLive.
@@ -26,6 +28,7 @@ type ramp struct {
 	points    atomic.Int64
 	quickest  time.Duration // 0 at the foot
 	usedAt    time.Duration
+	slow      int // calls since the last that was not slow
 	live, old int // fading counts of the answered points
 }
 
@@ -41,12 +44,17 @@ func (r *ramp) climb(c *call, credit int64, now time.Duration) {
 		r.quickest = took
 	}
 	points := r.points.Load()
+	if r.slow++; took <= r.quickest+rampSlack {
+		r.slow = 0
+	}
 	switch {
-	case took <= r.quickest+rampSlack:
-	case manyLive*r.live >= r.old && points > credit/floorShare:
+	case r.slow == 0:
+	case r.slow < slowInARow || manyLive*r.live < r.old:
+		old = old/slowRise + 1
+	case points > credit/floorShare:
 		old = -old / fall
 	default:
-		old = old/slowRise + 1
+		r.quickest, old = took, 0 // So few old points are not what holds the calls up.
 	}
 	r.points.Store(max(1, min(points+int64(old), max(credit, rampFoot))))
 	r.usedAt = now

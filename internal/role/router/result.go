@@ -15,6 +15,8 @@ import (
 type Result struct {
 	Accepted int       // repeats included
 	Refused  []Refusal // one for each reason
+	// GroupsFull says that what needs a retry was refused only because its groups are full.
+	GroupsFull bool
 	// Unconfirmed is set if lines are invalid or too old by settings that may be outdated. The Result must then go through Confirm.
 	Unconfirmed *cluster.Settings
 	confirmBy   time.Duration // until when Confirm may wait for control
@@ -114,7 +116,18 @@ func (r refusals) result(points, accepted int) Result {
 	for i, refusal := range result.Refused {
 		result.Refused[i].Detail = describe(r[refusal.Reason].notes, !result.Retryable())
 	}
+	result.GroupsFull = result.Retryable() && r.blameOnlyGroups()
 	return result
+}
+
+func (r refusals) blameOnlyGroups() bool {
+	isOther := func(n note) bool { return n.cause != groupFull.text && n.cause != groupFailures[point.Overloaded].text }
+	for reason, of := range r {
+		if point.Outcome(reason).Retryable() && slices.ContainsFunc(of.notes, isOther) {
+			return false
+		}
+	}
+	return true
 }
 
 func describe(notes []note, quoting bool) string {

@@ -31,6 +31,9 @@ const (
 	// connections. See journal/collectors.md.
 	longStep               = 2 * rpc.BeatLength
 	smallShare, smallBytes = 32, 64 << 10
+	// Among many routers, only their size counts once requests wait for longWait on average. Slow answers make senders open connections
+	// and run out of them, and a shorter step would then double the messages just when the leaders are short of time.
+	longWait = 3 * rpc.BeatLength
 
 	// A step that is a part of the beat is at least shortestStep, and must gather fewRequests or more.
 	shortestStep, fewRequests = rpc.BeatLength / 8, 2
@@ -55,18 +58,21 @@ type rhythm struct {
 type traffic struct {
 	beats, calls, arrivals float64
 	returned               float64 // arrivals on connections that had not rested
-	small                  float64 // arrivals of at most smallBytes on known connections
+	small, smallAndKnown   float64 // arrivals of at most smallBytes, and those of them on known connections
+	open                   float64 // requests with no answer at the end of each beat
 }
 
 // fadeInto returns the fading sum t, one beat later.
 func (t traffic) fadeInto(last traffic) traffic {
 	const kept = 1 - 1.0/memoryBeats
 	return traffic{
-		beats:    kept*t.beats + 1,
-		calls:    kept*t.calls + last.calls,
-		arrivals: kept*t.arrivals + last.arrivals,
-		returned: kept*t.returned + last.returned,
-		small:    kept*t.small + last.small,
+		beats:         kept*t.beats + 1,
+		calls:         kept*t.calls + last.calls,
+		arrivals:      kept*t.arrivals + last.arrivals,
+		returned:      kept*t.returned + last.returned,
+		small:         kept*t.small + last.small,
+		smallAndKnown: kept*t.smallAndKnown + last.smallAndKnown,
+		open:          kept*t.open + last.open,
 	}
 }
 
@@ -80,11 +86,22 @@ func (t traffic) mostlyRested() bool { return returnedShare*t.returned <= t.arri
 // longestStep returns the step for senders that keep a schedule. One that waits for each answer beside them still gets every beat.
 func (t traffic) longestStep() time.Duration {
 	someoneWaits := t.mostlyRested() && 3*t.returned > t.beats
-	if someoneWaits || smallShare*(t.arrivals-t.small) >= t.arrivals {
+	if someoneWaits {
+		return rpc.BeatLength
+	}
+	return t.stepIfSmall(t.smallAndKnown)
+}
+
+// stepIfSmall returns longStep if a count of small arrivals is nearly all of them, and otherwise the beat.
+func (t traffic) stepIfSmall(small float64) time.Duration {
+	if smallShare*(t.arrivals-small) >= t.arrivals {
 		return rpc.BeatLength
 	}
 	return longStep
 }
+
+// waitsLong reports whether requests are open for so long that a shorter step would gain their senders little.
+func (t traffic) waitsLong() bool { return t.open/t.beats > t.arrivalsIn(longWait) }
 
 // arrive counts a request of some size as open. It reports whether the router's task has to be started.
 func (h *rhythm) arrive(from *Sender, bytes int64, now time.Duration) (start bool) {
@@ -102,8 +119,11 @@ func (h *rhythm) arrive(from *Sender, bytes int64, now time.Duration) (start boo
 	h.idle = 0
 	h.beat.arrivals++
 	idle := from.idleFor(now)
-	if idle >= 0 && bytes <= smallBytes {
+	if bytes <= smallBytes {
 		h.beat.small++
+	}
+	if bytes <= smallBytes && idle >= 0 {
+		h.beat.smallAndKnown++
 	}
 	if idle >= 0 && idle < restedAfter {
 		h.beat.returned++
@@ -135,12 +155,13 @@ type cue struct {
 	stop    bool     // the router's task ends
 }
 
-// next ends a beat in which so many calls were made. odd says that a longStep would not begin now, and pressed that requests wait for credit.
-func (h *rhythm) next(calls int, odd, pressed bool) (c cue) {
+// next ends a beat in which so many calls were made. odd says that a longStep would not begin now, pressed that requests wait for
+// their groups, and crowded that many other routers are sending.
+func (h *rhythm) next(calls int, odd, pressed, crowded bool) (c cue) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	last := h.beat
-	last.calls = float64(calls)
+	last.calls, last.open = float64(calls), float64(h.open)
 	h.beat = traffic{}
 	h.calm++
 	if h.open == 0 {
@@ -150,7 +171,7 @@ func (h *rhythm) next(calls int, odd, pressed bool) (c cue) {
 		c.answers = h.goOnCounting(last)
 	} else {
 		h.recent = h.recent.fadeInto(last)
-		h.review(odd, pressed)
+		h.review(odd, pressed, crowded)
 	}
 	h.running = h.idle < idleBeats
 	c.step, c.stop = h.step, !h.running
@@ -176,13 +197,15 @@ func (h *rhythm) goOnCounting(last traffic) (answers []answer) {
 }
 
 // review chooses the step, and begins a headcount if one is due.
-func (h *rhythm) review(odd, pressed bool) {
+func (h *rhythm) review(odd, pressed, crowded bool) {
 	recent := h.recent
 	quiet := h.step == 0 && (recent.beats < firstBeats || recent.calls < busyCalls*recent.beats)
 	switch {
 	case h.calm > calmBeats:
 		h.step, h.count = 0, headcount{}
 	case quiet:
+	case crowded && recent.waitsLong():
+		h.step = recent.stepIfSmall(recent.small)
 	case recent.mostlyRested():
 		h.step = recent.longestStep()
 		h.count.takeAsScheduled(recent.arrivalsIn(rpc.BeatLength))

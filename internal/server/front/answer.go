@@ -49,6 +49,9 @@ func (c *conn) refuse(outcome intake.Outcome, broken bool) {
 	ending := broken || c.server.ends(c, elapsed())
 	out := bufio.NewWriter(c.stream)
 	_, _ = out.Write(c.server.appendHead(out.AvailableBuffer(), status, ending))
+	if outcome.GroupsFull {
+		_, _ = out.WriteString(GroupsFullHeader + ": true\r\n")
+	}
 	_, _ = out.WriteString("Content-Type: application/json\r\nContent-Length: " + strconv.Itoa(length) + "\r\n\r\n")
 	var err error
 	if length <= shortAnswer {
@@ -160,6 +163,9 @@ func ServeOutcome(w http.ResponseWriter, r *http.Request, outcome intake.Outcome
 	defer release()
 	// Setting a deadline fails only on a connection that has ended, and writing only when there is no one to tell.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
+	if outcome.GroupsFull {
+		w.Header().Set(GroupsFullHeader, "true")
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.Itoa(length))
 	w.WriteHeader(status)

@@ -23,6 +23,8 @@ const (
 	StoppingHeader = "Wattshed-Stopping"
 	// UnreadyHeader is on the answers of a node that fails /ready.
 	UnreadyHeader = "Wattshed-Unready"
+	// GroupsFullHeader is on a refusal that any other router would give too.
+	GroupsFullHeader = "Wattshed-Groups-Full"
 )
 
 // life decides when a connection ends.

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -35,6 +36,8 @@ type busySender struct {
 	// connection is how the process of that router knows the sender.
 	connection *router.Sender
 	process    *sim.Process
+	// turn is held by the request that a patient sender has open.
+	turn *sched.Semaphore
 }
 
 // busyWrite is the router.Source of an attempt. It charges the router's core for parsing.
@@ -76,7 +79,7 @@ func (b *busySite) awaitNext(rate float64) {
 func (b *busySite) keepSending(starts []string) {
 	senders := make([]busySender, b.senders)
 	for i := range senders {
-		senders[i] = busySender{router: i % len(b.routerHosts)}
+		senders[i] = busySender{router: i % len(b.routerHosts), turn: sched.NewSemaphore(b.World, 1)}
 	}
 	points, turns := cmp.Or(b.points, len(starts)), make([]int, len(starts))
 	meters := max(busyMeters, 10*points)
@@ -112,6 +115,10 @@ func appendBusyLine(body []byte, prefix string, meter int, now int64) []byte {
 
 // deliver sends a request until it is stored.
 func (b *busySite) deliver(s *busySender, request *sentRequest, body []byte) {
+	if b.patient {
+		s.turn.Acquire(1, sched.Forever)
+		defer s.turn.Release(1)
+	}
 	for pause := 50 * time.Millisecond; ; request.resent++ {
 		at := s.router
 		result, better := b.submitTo(at, s, body)
@@ -125,7 +132,9 @@ func (b *busySite) deliver(s *busySender, request *sentRequest, body []byte) {
 		case result != nil:
 			request.refused, request.refusedBy = request.refused+1, append(request.refusedBy, b.routerHosts[at])
 		}
-		s.router = (at + 1) % len(b.routerHosts)
+		if result == nil || !b.stock && !result.GroupsFull {
+			s.router = (at + 1) % len(b.routerHosts)
+		}
 		b.Sleep(b.Between(pause/2, pause))
 		pause = min(2*pause, time.Second)
 	}
@@ -146,6 +155,7 @@ func (b *busySite) submitTo(at int, s *busySender, body []byte) (result *router.
 	w := &router.Write{Lines: body, Unit: time.Millisecond, Memory: int64(len(body)), Cost: int64(len(body)), Sender: s.connection}
 	w.Source = busyWrite{process, parsing, func(r router.Result) {
 		result = &r
+		b.answers = append(b.answers, &sentRequest{due: b.Elapsed(), points: r.Accepted})
 		done.Notify()
 	}}
 	h.spawn(func() {

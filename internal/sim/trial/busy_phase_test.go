@@ -83,6 +83,17 @@ func (p phase) goodput() float64 {
 	return float64(points) / float64(p.to-p.from)
 }
 
+// accepted is goodput with the repeats, and the parts of refused requests.
+func (p phase) accepted() float64 {
+	points := 0
+	for _, a := range p.site.answers {
+		if p.has(a.due) {
+			points += a.points
+		}
+	}
+	return float64(points) / float64(p.to-p.from)
+}
+
 // tallies returns what a host did in each second of the phase.
 func (p phase) tallies(h *host) []sim.Tally { return h.machine.Census()[p.from:p.to] }
 
@@ -115,8 +126,8 @@ func (p phase) mostPackets(hosts ...*host) (most sim.Tally, where string) {
 
 func (p phase) String() string {
 	var out strings.Builder
-	fmt.Fprintf(&out, "%s, seconds %d to %d: %d groups, %d elections, %d gave way; %.0f points/s; waits p50 %v p99 %v max %v; %d of %d refused\n",
-		p.name, p.from, p.to, p.front, p.elections, p.gaveWay, p.goodput(), p.wait(0.5), p.wait(0.99), p.wait(1), p.refused(), len(p.requests()))
+	fmt.Fprintf(&out, "%s, seconds %d to %d: %d groups, %d elections, %d gave way; %.0f points/s of %.0f accepted; waits p50 %v p99 %v max %v; %d of %d refused\n",
+		p.name, p.from, p.to, p.front, p.elections, p.gaveWay, p.goodput(), p.accepted(), p.wait(0.5), p.wait(0.99), p.wait(1), p.refused(), len(p.requests()))
 	if reads := p.site.reads; len(reads) > 0 {
 		fmt.Fprintf(&out, "  reads of one meter: p50 %v p99 %v\n", p.waitOf(reads, 0.5), p.waitOf(reads, 0.99))
 	}

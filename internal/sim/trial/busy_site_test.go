@@ -21,6 +21,10 @@ type busyPlan struct {
 	// senders each learn only from their own requests. They send requests a second to each router, on average.
 	senders  int
 	requests float64
+	// patient senders have one request open at most, as collectors do. They send the next when it is due, or as soon as they can.
+	patient bool
+	// stock senders repeat a whole request, at the same router. Others do as the Go client does.
+	stock bool
 	// points is the size of a request. Zero is one for each group.
 	points int
 	// scattered gives each request points for every group. Otherwise it has one group's.
@@ -55,6 +59,8 @@ type busySite struct {
 	// surge multiplies the load, and may be changed at any time.
 	surge       float64
 	sent, reads []*sentRequest
+	// answers has the time of each answer to a write, and the points that it accepted.
+	answers []*sentRequest
 }
 
 // newBusySite forms a cluster, and starts its load. It copies the nodes' logs to log, unless that is nil.
