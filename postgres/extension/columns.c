@@ -3,6 +3,7 @@
 
 #include "access/sysattr.h"
 #include "catalog/pg_type.h"
+#include "parser/parsetree.h"
 
 const char *const ws_table_names[TABLES] = {
     [READINGS] = "readings", [SUMMARIES] = "summaries", [ENERGY] = "energy", [LATEST] = "latest", [LABELS] = "labels"};
@@ -105,4 +106,11 @@ bool ws_is_needed(Source *source, AttrNumber number) {
 bool ws_is_joined(Source *source, Var *var) {
 	/* Relation 0 stands for the query's output. */
 	return bms_next_member(source->rel->attr_needed[var->varattno - source->rel->min_attr], 0) > 0;
+}
+
+Var *ws_variable(Source *source, AttrNumber number) {
+	Oid type, collation;
+	int32 modifier;
+	get_atttypetypmodcoll(planner_rt_fetch(source->rel->relid, source->root)->relid, number, &type, &modifier, &collation);
+	return makeVar(source->rel->relid, number, type, modifier, collation, 0);
 }

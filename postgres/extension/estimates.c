@@ -4,14 +4,12 @@
  */
 #include "wattshed.h"
 
-#include <math.h>
-
 #include "access/xact.h"
 #include "catalog/pg_type.h"
 #include "optimizer/cost.h"
 #include "utils/selfuncs.h"
 
-#define FLEET_METERS 1e6
+#define FLEET_METERS 2e6
 #define METERS_OF_A_NAME 1e3 /* a prefix, a range or a label's value */
 #define POINT_SECONDS 60.0
 #define BUCKET_SECONDS 300.0
@@ -81,13 +79,13 @@ static double count_rows(Source *source, double meters, double seconds) {
 	return Max(groups, 1) * Max(steps, 1);
 }
 
-Estimate ws_estimate(Source *source, List *restrictions) {
+Estimate ws_estimate(Source *source, List *restrictions, double listed) {
 	List *local = NIL, *filters = ws_filters(source, restrictions, &local);
-	double meters = count_meters(filters), seconds = count_seconds(source, filters);
+	double meters = Min(count_meters(filters), Max(listed, 1)), seconds = count_seconds(source, filters);
 	double fetched = count_rows(source, meters, seconds), points = source->merged ? meters * seconds / POINT_SECONDS : fetched;
 	QualCost checks;
 	cost_qual_eval(&checks, local, source->root);
-	Cost startup = REQUEST_COST + checks.startup;
+	Cost startup = REQUEST_COST + checks.startup + (isinf(listed) ? 0 : listed * cpu_tuple_cost);
 	return (Estimate){
 	    .rows = clamp_row_est(fetched * clauselist_selectivity(source->root, local, source->rel->relid, JOIN_INNER, NULL)),
 	    .startup = startup,

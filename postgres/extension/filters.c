@@ -13,6 +13,7 @@
 #include "utils/pg_locale.h"
 
 #define DATETIME_BTREE_FAM_OID 434
+#define FLOAT_BTREE_FAM_OID 1970
 
 static const char *const tests[] = {[BTLessStrategyNumber] = "<",
     [BTLessEqualStrategyNumber] = "<=",
@@ -20,7 +21,7 @@ static const char *const tests[] = {[BTLessStrategyNumber] = "<",
     [BTGreaterEqualStrategyNumber] = ">=",
     [BTGreaterStrategyNumber] = ">"};
 
-static Filter *new_filter(Column column, const char *test, Node *value) {
+Filter *ws_new_filter(Column column, const char *test, Node *value) {
 	Filter *filter = palloc(sizeof(Filter));
 	*filter = (Filter){.column = column, .test = test, .values = value ? list_make1(value) : NIL};
 	return filter;
@@ -50,6 +51,8 @@ static int strategy_of(Content content, Oid operator, Oid collation, Oid type) {
 		    : 0;
 	case HOLDS_TIME_NS:
 		return type == INT8OID || type == INT4OID ? get_op_opfamily_strategy(operator, INTEGER_BTREE_FAM_OID) : 0;
+	case HOLDS_VALUE:
+		return type == FLOAT8OID ? get_op_opfamily_strategy(operator, FLOAT_BTREE_FAM_OID) : 0;
 	case HOLDS_STEP:
 		return get_opcode(operator) == F_INTERVAL_EQ && type == INTERVALOID ? BTEqualStrategyNumber : 0;
 	default:
@@ -68,9 +71,13 @@ static Filter *comparison(Source *source, OpExpr *clause, bool commuted) {
 	if (!strategy || !is_known_at_start(source, value))
 		return NULL;
 	strategy = commuted ? BTMaxStrategyNumber + 1 - strategy : strategy;
-	Filter *filter = new_filter(column, tests[strategy], value);
+	Filter *filter = ws_new_filter(column, tests[strategy], value);
 	filter->day = day;
 	filter->loose = day != NIL; /* Where clocks go back over midnight, a date is not one range. */
+	if (column.content == HOLDS_VALUE) { /* The cluster can only find the meters that have such a value. */
+		filter->loose = true;
+		return source->table == READINGS ? filter : NULL;
+	}
 	if (source->table != LATEST || column.content != HOLDS_TIME)
 		return filter;
 	/* An end to the range would change which row is last. A start only leaves out the meters that have been silent since. */
@@ -95,7 +102,7 @@ static Filter *prefix(Source *source, Oid function, List *args, Oid collation) {
 	Column column = ws_column(source, linitial(args));
 	if (column.content != HOLDS_METER || !equals_by_bytes(collation) || !is_known_at_start(source, lsecond(args)))
 		return NULL;
-	Filter *filter = new_filter(column, function == F_TEXTLIKE ? "like" : "starts with", lsecond(args));
+	Filter *filter = ws_new_filter(column, function == F_TEXTLIKE ? "like" : "starts with", lsecond(args));
 	filter->loose = function == F_TEXTLIKE && !is_only_prefix(lsecond(args));
 	return filter;
 }
@@ -107,19 +114,21 @@ static Filter *membership(Source *source, ScalarArrayOpExpr *clause) {
 	Node *array = lsecond(clause->args);
 	Oid type = get_element_type(exprType(array));
 	bool is_equality = strategy_of(column.content, clause->opno, clause->inputcollid, type) == BTEqualStrategyNumber;
-	return clause->useOr && is_text(column) && is_equality && is_known_at_start(source, array) ? new_filter(column, "=", array) : NULL;
+	return clause->useOr && is_text(column) && is_equality && is_known_at_start(source, array) ? ws_new_filter(column, "=", array) : NULL;
 }
 
 static Filter *absence(Source *source, NullTest *clause) {
 	Column column = ws_column(source, (Node *)clause->arg);
 	if (clause->nulltesttype != IS_NULL || column.content != HOLDS_LABEL)
 		return NULL;
-	Filter *filter = new_filter(column, "=", NULL);
+	Filter *filter = ws_new_filter(column, "=", NULL);
 	filter->or_null = true;
 	return filter;
 }
 
 static Filter *filter_of(Source *source, Node *clause);
+
+static bool is_same(Column a, Column b) { return a.content == b.content && strcmp(a.name, b.name) == 0; }
 
 /* alternatives takes an OR of equalities on one column for a list. */
 static Filter *alternatives(Source *source, List *arms) {
@@ -130,13 +139,30 @@ static Filter *alternatives(Source *source, List *arms) {
 		if (!arm || !is_text(arm->column) || strcmp(arm->test, "=") != 0)
 			return NULL;
 		if (!all)
-			all = new_filter(arm->column, "=", NULL);
-		if (arm->column.content != all->column.content || strcmp(arm->column.name, all->column.name) != 0)
+			all = ws_new_filter(arm->column, "=", NULL);
+		if (!is_same(arm->column, all->column))
 			return NULL;
 		all->values = list_concat(all->values, arm->values);
 		all->or_null |= arm->or_null;
 	}
 	return all;
+}
+
+/* outside_band takes an OR such as voltage < 207 OR voltage > 253. */
+static Filter *outside_band(Source *source, List *arms) {
+	Filter *low = filter_of(source, linitial(arms)), *high = filter_of(source, llast(arms));
+	if (list_length(arms) != 2 || !low || !high || low->column.content != HOLDS_VALUE || !is_same(low->column, high->column))
+		return NULL;
+	if (low->test[0] == '>') {
+		Filter *other = low;
+		low = high;
+		high = other;
+	}
+	if (low->test[0] != '<' || high->test[0] != '>')
+		return NULL;
+	low->test = "outside";
+	low->values = list_concat(low->values, high->values);
+	return low;
 }
 
 static Filter *filter_of(Source *source, Node *clause) {
@@ -155,8 +181,12 @@ static Filter *filter_of(Source *source, Node *clause) {
 		return membership(source, (ScalarArrayOpExpr *)clause);
 	case T_NullTest:
 		return absence(source, (NullTest *)clause);
-	case T_BoolExpr:
-		return is_orclause(clause) ? alternatives(source, ((BoolExpr *)clause)->args) : NULL;
+	case T_BoolExpr: {
+		if (!is_orclause(clause))
+			return NULL;
+		Filter *list = alternatives(source, ((BoolExpr *)clause)->args);
+		return list ? list : outside_band(source, ((BoolExpr *)clause)->args);
+	}
 	default:
 		return NULL;
 	}
@@ -216,6 +246,9 @@ void ws_append_values(StringInfo json, Datum value, Oid type, bool is_day) {
 	case INT8OID:
 	case INT4OID:
 		append_number(json, type == INT8OID ? DatumGetInt64(value) : DatumGetInt32(value));
+		break;
+	case FLOAT8OID:
+		append_text(json, psprintf("%.17g", DatumGetFloat8(value)));
 		break;
 	case INTERVALOID:
 		append_number(json, DatumGetIntervalP(value)->month);

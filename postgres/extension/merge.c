@@ -65,7 +65,7 @@ static Column partial_of(Source *source, Aggref *aggregate) {
 		Content of, partial;
 	} partials[] = {{F_COUNT_ANY, HOLDS_METER, HOLDS_POINTS}, {F_COUNT_ANY, HOLDS_TIME, HOLDS_POINTS},
 	    {F_COUNT_ANY, HOLDS_VALUE, HOLDS_COUNT}, {F_MIN_FLOAT8, HOLDS_VALUE, HOLDS_MIN}, {F_MAX_FLOAT8, HOLDS_VALUE, HOLDS_MAX},
-	    {F_SUM_FLOAT8, HOLDS_VALUE, HOLDS_SUM}, {F_AVG_FLOAT8, HOLDS_VALUE, HOLDS_MEAN_STATE}};
+	    {F_AVG_FLOAT8, HOLDS_VALUE, HOLDS_MEAN_STATE}};
 	if (source->table != READINGS || !is_plain(aggregate))
 		return (Column){HOLDS_NOTHING, ""};
 	Column column = ws_column(source, sole_argument(aggregate));
@@ -81,9 +81,6 @@ static bool merges_alike(Source *source, Aggref *aggregate) {
 	case HOLDS_POINTS:
 	case HOLDS_COUNT:
 		return aggregate->aggfnoid == F_SUM_INT8;
-	case HOLDS_SUM:
-	case HOLDS_FIGURE:
-		return aggregate->aggfnoid == F_SUM_FLOAT8;
 	case HOLDS_MIN:
 		return aggregate->aggfnoid == F_MIN_FLOAT8;
 	case HOLDS_MAX:
@@ -93,6 +90,47 @@ static bool merges_alike(Source *source, Aggref *aggregate) {
 	default:
 		return false;
 	}
+}
+
+static bool is_zero(Node *e) { return IsA(e, Const) && (((Const *)e)->constisnull || DatumGetFloat8(((Const *)e)->constvalue) == 0); }
+
+/* Terms takes apart the argument of a sum. It has the places of the columns that add up, and all else that the argument looks at. */
+typedef struct Terms {
+	List *places, *factors;
+} Terms;
+
+/* adds_up reports whether the sum of an expression is that expression of the sums, as with load * price, or a CASE of such products. */
+static bool adds_up(Source *source, Node **place, Terms *terms) {
+	Node *e = *place;
+	Content content = IsA(e, Var) ? ws_column(source, e).content : HOLDS_NOTHING;
+	if (content == HOLDS_VALUE || content == HOLDS_SUM || content == HOLDS_FIGURE) {
+		terms->places = lappend(terms->places, place);
+		return true;
+	}
+	if (IsA(e, CaseExpr)) {
+		CaseExpr *cases = (CaseExpr *)e;
+		terms->factors = lappend(terms->factors, cases->arg);
+		ListCell *cell;
+		foreach (cell, cases->args) {
+			terms->factors = lappend(terms->factors, lfirst_node(CaseWhen, cell)->expr);
+			if (!adds_up(source, (Node **)&lfirst_node(CaseWhen, cell)->result, terms))
+				return false;
+		}
+		return adds_up(source, (Node **)&cases->defresult, terms);
+	}
+	Oid function = IsA(e, OpExpr) ? get_opcode(((OpExpr *)e)->opno) : InvalidOid;
+	if (function != F_FLOAT8MUL && function != F_FLOAT8DIV)
+		return is_zero(e);
+	List *operands = ((OpExpr *)e)->args;
+	Terms trial = {0};
+	int side = function == F_FLOAT8MUL && !adds_up(source, (Node **)&linitial(operands), &trial);
+	terms->factors = lappend(terms->factors, list_nth(operands, !side));
+	return adds_up(source, (Node **)&lfirst(list_nth_cell(operands, side)), terms);
+}
+
+static bool sums_terms(Source *source, Aggref *aggregate, Terms *terms) {
+	return aggregate->aggfnoid == F_SUM_FLOAT8 && is_plain(aggregate) &&
+		adds_up(source, (Node **)&linitial_node(TargetEntry, aggregate->args)->expr, terms);
 }
 
 /* ignores_repeats is true of DISTINCT, and of the aggregates that pick an extreme. */
@@ -112,6 +150,13 @@ static bool tells_apart(Node *e, Uses *uses) {
 		return false;
 	if (IsA(e, Aggref) && uses->matters_how_many) {
 		Aggref *aggregate = (Aggref *)e;
+		Terms terms = {0};
+		if (sums_terms(source, aggregate, &terms)) {
+			ListCell *place;
+			foreach (place, source->table == READINGS ? NIL : terms.places)
+				note_attribute(uses, *(Node **)lfirst(place));
+			return tells_apart((Node *)lappend(terms.factors, aggregate->aggfilter), uses);
+		}
 		if (merges_alike(source, aggregate))
 			note_attribute(uses, sole_argument(aggregate));
 		if (merges_alike(source, aggregate) || partial_of(source, aggregate).content != HOLDS_NOTHING)
@@ -200,6 +245,12 @@ static bool finish_partials(Node *e, Source *source) {
 	if (!e || !IsA(e, Aggref))
 		return e && expression_tree_walker(e, finish_partials, source);
 	Aggref *aggregate = (Aggref *)e;
+	Terms terms = {0};
+	ListCell *cell;
+	foreach (cell, source->table == READINGS && sums_terms(source, aggregate, &terms) ? terms.places : NIL) {
+		Node **place = lfirst(cell);
+		*place = (Node *)stored(source, (Column){HOLDS_SUM, ws_column(source, *place).name});
+	}
 	Column partial = partial_of(source, aggregate);
 	if (partial.content == HOLDS_NOTHING)
 		return false;

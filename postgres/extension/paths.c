@@ -1,24 +1,15 @@
-/* The ways to scan a table that the planner may choose from, and the plan for the one that it chose. */
+/* The ways to scan a table that the planner may choose from. */
 #include "wattshed.h"
 
+#include "access/stratnum.h"
 #include "catalog/pg_collation.h"
-#include "catalog/pg_type.h"
-#include "optimizer/clauses.h"
 #include "optimizer/pathnode.h"
 #include "optimizer/paths.h"
-#include "optimizer/planmain.h"
-#include "optimizer/restrictinfo.h"
-#include "optimizer/tlist.h"
-#include "parser/parsetree.h"
-#include "rewrite/rewriteManip.h"
-#include "utils/ruleutils.h"
 #include "utils/typcache.h"
-
-static List *variables_of(void *expression) { return pull_var_clause(expression, PVC_RECURSE_PLACEHOLDERS); }
 
 /* The step chooses which rows energy has. A clause that only tested it would silently find those of the default. */
 static void check_step(Source *source) {
-	List *tested = variables_of(source->local);
+	List *tested = pull_var_clause((Node *)source->local, PVC_RECURSE_PLACEHOLDERS);
 	ListCell *cell;
 	foreach (cell, list_concat_copy(tested, source->rel->reltarget->exprs))
 		if (ws_column(source, lfirst(cell)).content == HOLDS_STEP &&
@@ -34,20 +25,13 @@ static void size_table(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
 	pull_varattnos((Node *)rel->reltarget->exprs, rel->relid, &source->needed);
 	pull_varattnos((Node *)source->local, rel->relid, &source->needed);
 	ws_merge(source);
-	rel->tuples = rel->rows = ws_estimate(source, rel->baserestrictinfo).rows;
-}
-
-static Var *variable_at(Source *source, AttrNumber number) {
-	Oid type, collation;
-	int32 modifier;
-	get_atttypetypmodcoll(planner_rt_fetch(source->rel->relid, source->root)->relid, number, &type, &modifier, &collation);
-	return makeVar(source->rel->relid, number, type, modifier, collation, 0);
+	rel->tuples = rel->rows = ws_estimate(source, rel->baserestrictinfo, INFINITY).rows;
 }
 
 /* order_by returns the query's own key for the column that holds something, or NULL if it has none. */
 static PathKey *order_by(Source *source, Content content) {
 	for (AttrNumber number = 1; number <= source->rel->max_attr; number++) {
-		Var *var = source->columns[number].content == content ? variable_at(source, number) : NULL;
+		Var *var = source->columns[number].content == content ? ws_variable(source, number) : NULL;
 		if (!var || (content == HOLDS_METER && var->varcollid != C_COLLATION_OID))
 			continue;
 		Oid less = lookup_type_cache(var->vartype, TYPECACHE_LT_OPR)->lt_opr;
@@ -68,153 +52,53 @@ static List *stored_order(Source *source) {
 	return truncate_useless_pathkeys(source->root, source->rel, keys);
 }
 
-static bool is_member_at(PlannerInfo *root, RelOptInfo *rel, EquivalenceClass *class, EquivalenceMember *member, void *number) {
-	Node *expression = strip_implicit_coercions((Node *)member->em_expr);
-	return IsA(expression, Var) && ((Var *)expression)->varattno == *(AttrNumber *)number;
-}
-
-/* outer_sets returns each set of other tables from whose rows a join could make a filter. */
-static List *outer_sets(Source *source) {
-	RelOptInfo *rel = source->rel;
-	List *clauses = list_copy(rel->joininfo), *sets = NIL, *local = NIL;
-	for (AttrNumber number = 1; rel->has_eclass_joins && number <= rel->max_attr; number++)
-		clauses = list_concat(
-		    clauses, generate_implied_equalities_for_column(source->root, rel, is_member_at, &number, rel->lateral_referencers));
-	ListCell *cell;
-	foreach (cell, clauses) {
-		RestrictInfo *clause = lfirst(cell);
-		if (!join_clause_is_movable_to(clause, rel) || !ws_filters(source, list_make1(clause), &local))
-			continue;
-		Relids outer = bms_del_member(bms_union(clause->clause_relids, rel->lateral_relids), rel->relid);
-		if (!bms_is_empty(outer))
-			sets = list_append_unique_ptr(sets, get_baserel_parampathinfo(source->root, rel, outer));
-	}
-	return sets;
-}
-
-static void add_scan(Source *source, Estimate estimate, List *order, Relids outer) {
-	ForeignPath *path =
-	    create_foreignscan_path(source->root, source->rel, NULL, estimate.rows, estimate.startup, estimate.total, order, outer, NULL, NIL);
+static void add_scan(Source *source, Estimate estimate, List *order, Relids outer, const char *time_order) {
+	ForeignPath *path = create_foreignscan_path(source->root, source->rel, NULL, estimate.rows, estimate.startup, estimate.total, order, outer,
+		NULL, list_make1(makeString(pstrdup(time_order))));
 	add_path(source->rel, &path->path);
+}
+
+/* offer_time_order is for a query that wants only the newest or the oldest few readings. The reader then searches from that end. */
+static void offer_time_order(Source *source, Estimate whole) {
+	PlannerInfo *root = source->root;
+	bool may_suit = source->table == READINGS && !source->merged && root->limit_tuples > 0 && root->query_pathkeys;
+	PathKey *time = may_suit ? order_by(source, HOLDS_TIME) : NULL, *wanted = may_suit ? linitial(root->query_pathkeys) : NULL;
+	if (time && time->pk_eclass == wanted->pk_eclass && time->pk_opfamily == wanted->pk_opfamily)
+		add_scan(source, (Estimate){whole.rows, 2 * whole.startup, 4 * whole.total}, list_make1(wanted), source->rel->lateral_relids,
+			wanted->pk_strategy == BTLessStrategyNumber ? "oldest" : "newest");
+}
+
+/* offer_lookups offers a scan for each row of any tables from which a join could make a filter. */
+static void offer_lookups(Source *source) {
+	RelOptInfo *rel = source->rel;
+	ListCell *cell;
+	foreach (cell, ws_join_clauses(source)) {
+		Relids outer = bms_del_member(bms_union(lfirst_node(RestrictInfo, cell)->clause_relids, rel->lateral_relids), rel->relid);
+		ParamPathInfo *join = get_baserel_parampathinfo(source->root, rel, outer);
+		if (!join)
+			continue;
+		Estimate estimate = ws_estimate(source, list_concat_copy(rel->baserestrictinfo, join->ppi_clauses), INFINITY);
+		join->ppi_rows = estimate.rows;
+		add_scan(source, estimate, NIL, outer, "");
+	}
 }
 
 static void offer_paths(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
 	Source *source = rel->fdw_private;
-	add_scan(source, ws_estimate(source, rel->baserestrictinfo), stored_order(source), rel->lateral_relids);
-	ListCell *cell;
-	foreach (cell, outer_sets(source)) {
-		ParamPathInfo *outer = lfirst(cell);
-		Estimate estimate = ws_estimate(source, list_concat_copy(rel->baserestrictinfo, outer->ppi_clauses));
-		outer->ppi_rows = estimate.rows;
-		add_scan(source, estimate, NIL, outer->ppi_req_outer);
+	double listed = INFINITY;
+	Var *listing = ws_listing_column(source, &listed);
+	Estimate whole = ws_estimate(source, rel->baserestrictinfo, INFINITY), narrowed = ws_estimate(source, rel->baserestrictinfo, listed);
+	if (narrowed.total < whole.total) {
+		source->listing = listing;
+		whole = narrowed;
+		rel->tuples = rel->rows = whole.rows;
 	}
+	add_scan(source, whole, stored_order(source), rel->lateral_relids, "");
+	offer_time_order(source, whole);
+	offer_lookups(source);
 }
 
-static bool cannot_be_spelled(Node *e, Source *source) {
-	if (!e)
-		return false;
-	bool is_computed_elsewhere = IsA(e, Param) && ((Param *)e)->paramkind != PARAM_EXTERN;
-	bool is_of_another_table = IsA(e, Var) && ((Var *)e)->varno != (int)source->rel->relid;
-	return is_computed_elsewhere || is_of_another_table || IsA(e, PlaceHolderVar) || IsA(e, SubPlan) || IsA(e, AlternativeSubPlan) ||
-	    expression_tree_walker(e, cannot_be_spelled, source);
-}
-
-/* spell_clauses returns the clauses as SQL. Of one that needs the rest of the plan, it names the columns. */
-static char *spell_clauses(Source *source, Oid relation, List *clauses) {
-	StringInfo words = makeStringInfo();
-	ListCell *cell, *var;
-	foreach (cell, clauses) {
-		Node *clause = copyObject(lfirst(cell));
-		appendStringInfoString(words, words->len ? " AND " : "");
-		if (!cannot_be_spelled(clause, source)) {
-			ChangeVarNodes(clause, source->rel->relid, 1, 0);
-			appendStringInfoString(words, deparse_expression(clause, deparse_context_for(get_rel_name(relation), relation), false, false));
-			continue;
-		}
-		appendStringInfoString(words, "(a test of");
-		foreach (var, variables_of(clause))
-			if (ws_column(source, lfirst(var)).content != HOLDS_NOTHING)
-				appendStringInfo(words, " %s", quote_identifier(get_attname(relation, ((Var *)lfirst(var))->varattno, false)));
-		appendStringInfoChar(words, ')');
-	}
-	return words->data;
-}
-
-static Column needed_column(Source *source, AttrNumber number) {
-	return number > 0 && ws_is_needed(source, number) ? source->columns[number] : (Column){HOLDS_NOTHING, ""};
-}
-
-/* merged_target describes merged rows: they have the table's columns, and then the partial results. */
-static List *merged_target(Source *source) {
-	List *expressions = NIL;
-	for (AttrNumber number = 1; number <= source->rel->max_attr; number++) {
-		bool is_dropped = source->columns[number].content == HOLDS_NOTHING;
-		expressions =
-		    lappend(expressions, is_dropped ? (Node *)makeNullConst(INT4OID, -1, InvalidOid) : (Node *)variable_at(source, number));
-	}
-	PathTarget target = {.exprs = list_concat(expressions, source->stored)};
-	return make_tlist_from_pathtarget(&target);
-}
-
-static void append_outputs(StringInfo json, StringInfo words, List **contents, Source *source) {
-	int attributes = source->rel->max_attr, outputs = 0;
-	appendStringInfoString(json, "\"outputs\":[");
-	for (int i = 0; i < attributes + list_length(source->stored); i++) {
-		Column column = i < attributes ? needed_column(source, i + 1) : *(Column *)list_nth(source->stored_columns, i - attributes);
-		*contents = lappend_int(*contents, column.content);
-		if (column.content == HOLDS_NOTHING)
-			continue;
-		appendStringInfoString(json, outputs ? "," : "");
-		ws_append_column(json, column);
-		appendStringInfoChar(json, '}');
-		appendStringInfo(
-		    words, "%s%s%s%s", outputs++ ? ", " : ": ", ws_content_name(column.content), column.name[0] ? " " : "", column.name);
-	}
-	appendStringInfoChar(json, ']');
-}
-
-/* may_stop_early reports whether the query may be content with any few of the rows. */
-static bool may_stop_early(Source *source, ForeignPath *path) {
-	Query *query = source->root->parse;
-	bool needs_all = query->hasAggs || query->groupClause || query->distinctClause || query->sortClause || query->hasWindowFuncs;
-	return !needs_all && !path->path.pathkeys;
-}
-
-static ForeignScan *make_plan(
-    PlannerInfo *root, RelOptInfo *rel, Oid relation, ForeignPath *path, List *target, List *clauses, Plan *outer) {
-	Source *source = rel->fdw_private;
-	List *local = NIL, *filters = NIL, *values = NIL, *contents = NIL, *pushed = NIL, *days = NIL;
-	ListCell *cell;
-	foreach (cell, clauses) {
-		List *found = ws_filters(source, list_make1(lfirst(cell)), &local);
-		if (!found)
-			continue;
-		Filter *filter = linitial(found);
-		StringInfo json = makeStringInfo();
-		ws_append_column(json, filter->column);
-		appendStringInfo(json, ",\"test\":\"%s\",\"or_null\":%s", filter->test, filter->or_null ? "true" : "false");
-		filters = lappend(filters, list_make3(makeString(json->data), makeInteger(list_length(filter->values)), filter->day));
-		values = list_concat(values, filter->values);
-		pushed = lappend(pushed, lfirst_node(RestrictInfo, cell)->clause);
-		days = filter->day ? lappend(days, llast(pushed)) : days;
-	}
-	StringInfo members = makeStringInfo(), words = makeStringInfo();
-	appendStringInfo(members, "\"table\":\"%s\",\"merged\":%s,\"any_rows\":%s,", ws_table_names[source->table],
-	    source->merged ? "true" : "false", may_stop_early(source, path) ? "true" : "false");
-	appendStringInfoString(words, source->merged ? "merged rows" : "single rows");
-	append_outputs(members, words, &contents, source);
-
-	List *items = list_make5(makeInteger(source->table), makeString(members->data), filters, source->grains, contents);
-	items = list_concat(items,
-	    list_make3(makeString(words->data), makeString(spell_clauses(source, relation, pushed)),
-	        makeString(spell_clauses(source, relation, list_difference_ptr(local, days)))));
-	/* A row of an UPDATE may be checked again without the scan, from a whole copy. */
-	List *rechecks = root->rowMarks ? pushed : NIL;
-	return make_foreignscan(target, local, rel->relid, values, items, source->stored ? merged_target(source) : NIL, rechecks, outer);
-}
-
-void ws_plan_routines(FdwRoutine *routines) {
+void ws_path_routines(FdwRoutine *routines) {
 	routines->GetForeignRelSize = size_table;
 	routines->GetForeignPaths = offer_paths;
-	routines->GetForeignPlan = make_plan;
 }

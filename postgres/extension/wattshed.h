@@ -7,6 +7,8 @@
 
 #include "postgres.h"
 
+#include <math.h>
+
 #include "foreign/fdwapi.h"
 #include "foreign/foreign.h"
 #include "lib/stringinfo.h"
@@ -79,6 +81,8 @@ typedef struct Source {
 	List *grains;
 	/* stored has the placeholders for what the stores compute, and stored_columns a Column for each. */
 	List *stored, *stored_columns;
+	/* listing, if set, is the column of another table whose ids narrow the scan. */
+	Var *listing;
 } Source;
 
 extern const char *const ws_table_names[TABLES];
@@ -90,6 +94,7 @@ extern Source *ws_source(PlannerInfo *root, RelOptInfo *rel, Oid relation);
 
 /* ws_column returns the source's column that an expression is. Any other expression holds nothing. */
 extern Column ws_column(Source *source, Node *expression);
+extern Var *ws_variable(Source *source, AttrNumber number);
 extern void ws_append_column(StringInfo json, Column column);
 extern bool ws_is_needed(Source *source, AttrNumber number);
 
@@ -109,6 +114,8 @@ typedef struct Filter {
 	/* loose is set if it lets through more rows than its clause. */
 	bool loose;
 } Filter;
+
+extern Filter *ws_new_filter(Column column, const char *test, Node *value);
 
 /* ws_filters returns the Filters among some RestrictInfos, and adds the clauses that remain to be checked to local. */
 extern List *ws_filters(Source *source, List *restrictions, List **local);
@@ -132,7 +139,19 @@ extern const char *ws_grain_title(List *grain);
 
 extern void ws_merge(Source *source);
 
-/* paths.c and estimates.c are the planner's part, and scan.c is the executor's. */
+/* joins.c finds the filters that joins imply. */
+
+/* ws_join_clauses returns the RestrictInfos that would be Filters, given a row of the other tables. */
+extern List *ws_join_clauses(Source *source);
+
+/* ws_listing_column returns the column of the smallest table that lists all the meters which can join, and its rows; or NULL. */
+extern Var *ws_listing_column(Source *source, double *rows);
+extern Filter *ws_listing_filter(Source *source, Var *column);
+
+/* ws_needs_plan reports whether an expression needs more than one table's row and the statement's parameters. */
+extern bool ws_needs_plan(Node *expression, RelOptInfo *rel);
+
+/* paths.c, estimates.c and plans.c are the planner's part, and scan.c is the executor's. */
 
 /* These are the items of a plan's fdw_private. */
 enum PlanItem {
@@ -151,8 +170,10 @@ typedef struct Estimate {
 	Cost startup, total;
 } Estimate;
 
-extern Estimate ws_estimate(Source *source, List *restrictions);
-extern void ws_plan_routines(FdwRoutine *routines);
+/* ws_estimate takes the most meters that a join lets through. */
+extern Estimate ws_estimate(Source *source, List *restrictions, double listed);
+extern void ws_path_routines(FdwRoutine *routines);
+extern ForeignScan *ws_plan(PlannerInfo *root, RelOptInfo *rel, Oid relation, ForeignPath *path, List *target, List *restrictions, Plan *outer);
 extern void ws_scan_routines(FdwRoutine *routines);
 
 /* schema.c makes the tables. */

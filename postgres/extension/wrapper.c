@@ -30,7 +30,8 @@ void _PG_init(void) {
 
 Datum wattshed_handler(PG_FUNCTION_ARGS) {
 	FdwRoutine *routines = makeNode(FdwRoutine);
-	ws_plan_routines(routines);
+	ws_path_routines(routines);
+	routines->GetForeignPlan = ws_plan;
 	ws_scan_routines(routines);
 	routines->ImportForeignSchema = ws_import;
 	PG_RETURN_POINTER(routines);

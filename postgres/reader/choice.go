@@ -31,6 +31,8 @@ type choice struct {
 	// labels has the values that each may have. An empty one stands for none.
 	labels map[string][]string
 	step   *interval
+	// The query keeps only points whose values are outside all the bands, and checks that itself.
+	bands []band
 	// isRuledOut is set if a filter can never hold.
 	isRuledOut bool
 }
@@ -77,6 +79,8 @@ func (c *choice) narrow(f filter) error {
 		c.fields = intersect(c.fields, f)
 	case holdsTime, holdsTimeNS:
 		return c.narrowTime(f)
+	case holdsValue:
+		c.bands = append(c.bands, bandsOf(f)...)
 	case holdsStep:
 		var step interval
 		if _, err := fmt.Sscan(strings.Join(f.Values, " "), &step.months, &step.days, &step.micros); err != nil {
@@ -163,11 +167,12 @@ func (c *choice) narrowTime(f filter) error {
 		unit = 1
 	}
 	first, next := int64(0), int64(0)
-	if f.Day != nil {
+	switch {
+	case f.Day != nil:
 		first, next = f.Day.Zone.spanOfDay(count)
-	} else if count >= endOfTime/unit {
+	case count >= endOfTime/unit:
 		first, next = endOfTime, endOfTime
-	} else if count >= 0 {
+	case count >= 0:
 		first, next = count*unit, (count+1)*unit
 	}
 	switch f.Test {

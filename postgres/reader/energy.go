@@ -81,7 +81,7 @@ func (s *scan) wholeSteps(step interval, chosen choice) (stepping, choice, error
 			"Give a time such as '30 minutes' or '48 hours', or for the calendar '1 day', '1 week', '1 month' or '1 year'.",
 		}
 	}
-	if _, known := s.Zone.isKnown(likelySeconds(chosen.from, chosen.to)); !known {
+	if !s.Zone.isKnown(likelySeconds(chosen.from, chosen.to)) {
 		return stepping{}, chosen, &failure{
 			badQuestion, fmt.Sprintf("the cluster has no calendar for the time zone %q", s.Zone.Name), "SET TimeZone to a name such as 'Europe/Berlin'.",
 		}

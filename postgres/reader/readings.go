@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -39,7 +40,11 @@ func (s *scan) readings(chosen choice) error {
 	if s.Merged {
 		return s.mergedReadings(chosen)
 	}
-	err := s.points(chosen)
+	read := s.points
+	if s.First != "" {
+		read = s.pointsByTime
+	}
+	err := read(chosen)
 	if !errors.As(err, new(*coldError)) {
 		return err
 	}
@@ -84,10 +89,12 @@ func (s *scan) points(chosen choice) error {
 		}
 		return 0, 0, met
 	}}
-	if err := c.copyAll((*client.Client).ReadingRuns, chosen, stepping{}); err != nil {
-		return err
-	}
-	return met
+	err := c.copyPoints(chosen)
+	return cmp.Or(err, met)
+}
+
+func (c *copier) copyPoints(chosen choice) error {
+	return c.sieve(chosen, func(part choice) error { return c.copyAll((*client.Client).ReadingRuns, part, stepping{}) })
 }
 
 func (s *scan) pointsAmongSummaries(chosen choice) error {

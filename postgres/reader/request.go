@@ -13,6 +13,8 @@ type request struct {
 	Grains []grain
 	// AnyRows says that the query may end after a few rows, whichever they are.
 	AnyRows bool `json:"any_rows"`
+	// First is "newest" or "oldest" if readings must come in order of time. Otherwise single rows come by meter and time.
+	First string
 	// Zone is the session's, which energy's calendar follows.
 	Zone zone
 }

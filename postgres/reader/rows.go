@@ -30,7 +30,7 @@ type copier struct {
 	width  int
 }
 
-// copy asks a question, with the labels of the outputs, and sends the rows. A loss ends it before any row that it may affect.
+// copy asks a question, with the labels of the outputs, and sends the rows.
 func (c *copier) copy(ask question, q client.Query) error {
 	q.By = c.namesOf(holdsLabel)
 	runs, err := ask(c.api, c.ctx, q)
@@ -46,18 +46,24 @@ func (c *copier) copy(ask question, q client.Query) error {
 	if err := c.findPlaces(runs); err != nil {
 		return err
 	}
+	return c.each(runs, c.copyRun)
+}
+
+// each passes on an answer's runs, and what it says of itself. A loss ends it before any row that it may affect.
+func (s *scan) each(runs *client.Runs, use func(*client.Run) error) error {
+	defer runs.Close()
 	for told := (client.Extent{}); ; {
 		more := runs.Next()
 		if loss := runs.Loss(); loss != nil {
 			return loss
 		} else if extent := runs.Extent(); extent != told {
-			c.warnOf(extent)
+			s.warnOf(extent)
 			told = extent
 		}
 		if !more {
 			return runs.Err()
 		}
-		if err := c.copyRun(runs.Run()); err != nil {
+		if err := use(runs.Run()); err != nil {
 			return err
 		}
 	}

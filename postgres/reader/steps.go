@@ -90,7 +90,7 @@ func likelySeconds(from, to int64) (first, last int64) {
 // stepFor returns the longest steps within which none of the grains changes during [from, to).
 func stepFor(grains []grain, from, to int64) stepping {
 	if period, shared := sharedPeriod(grains); shared {
-		if _, known := grains[0].Zone.isKnown(likelySeconds(from, to)); known {
+		if grains[0].Zone.isKnown(likelySeconds(from, to)) {
 			return stepping{period: period, zone: grains[0].Zone.Name}
 		}
 	}

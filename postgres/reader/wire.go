@@ -37,7 +37,8 @@ type wire struct {
 	rows int
 	// sentAny is set once the answer has a row, so that it can no longer be begun another way.
 	sentAny bool
-	warned  []string
+	// holds is set if rows wait for as long as the caller likes.
+	holds bool
 }
 
 type batch struct {
@@ -48,6 +49,11 @@ type batch struct {
 var batches = sync.Pool{New: func() any { return &batch{words: make([]uint64, headWords, 2*batchBytes/8)} }}
 
 func newWire(socket io.Writer) *wire { return &wire{socket: socket, batch: batches.Get().(*batch)} }
+
+// holding returns a wire for the same answer that sends only warnings.
+func (w *wire) holding() *wire {
+	return &wire{socket: w.socket, batch: &batch{words: make([]uint64, headWords)}, holds: true}
+}
 
 // addRows returns the room for the words of some more rows.
 func (w *wire) addRows(rows, width int) []uint64 {
@@ -68,7 +74,7 @@ func (w *wire) text(text string) uint64 {
 }
 
 func (w *wire) flushIfFull() error {
-	if 8*max(len(w.words), w.rows)+len(w.texts) < batchBytes {
+	if w.holds || 8*max(len(w.words), w.rows)+len(w.texts) < batchBytes {
 		return nil
 	}
 	return w.flush()
@@ -102,12 +108,9 @@ func (w *wire) writeTexts(kind uint32, texts ...string) error {
 	return w.write(kind, message)
 }
 
-// warn sends a warning once. It goes ahead of any rows that wait, since the query may stop at one of them.
+// warn sends a warning, which the extension raises once. It goes ahead of any rows that wait, since the query may stop at one of them.
 func (w *wire) warn(warning string) {
-	if !slices.Contains(w.warned, warning) {
-		w.warned = append(w.warned, warning)
-		_ = w.writeTexts(kindWarning, warning) // The next rows fail too.
-	}
+	_ = w.writeTexts(kindWarning, warning) // The next rows fail too.
 }
 
 // end sends the last rows, and how the answer has ended. If that fails, the backend has left.

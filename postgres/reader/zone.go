@@ -26,17 +26,17 @@ func (z zone) during(from, to int64) [][2]int64 {
 }
 
 // isKnown reports whether Go has the zone under its name, with the same offsets during [from, to].
-func (z zone) isKnown(from, to int64) (*time.Location, bool) {
+func (z zone) isKnown(from, to int64) bool {
 	location, err := time.LoadLocation(z.Name)
 	if err != nil || location == time.Local {
-		return nil, false
+		return false
 	}
 	for _, o := range z.during(from, to) {
 		if _, offset := time.Unix(max(o[0], from), 0).In(location).Zone(); int64(offset) != o[1] {
-			return nil, false
+			return false
 		}
 	}
-	return location, true
+	return true
 }
 
 // spanOfDay returns the Unix nanoseconds at which a date first begins and last ends. The date counts days from the Unix epoch.

@@ -116,7 +116,8 @@ func (d *draft) where() string {
 	}
 	if d.oneIn(8) {
 		d.needsPoints = true
-		filters = append(filters, d.field(d.value(d.one("r.$field$ < 0", "r.$field$ > 350", "r.$field$ IS NULL", "r.$field$ BETWEEN 10 AND 90", "r.$field$ >= 399.5"))))
+		filters = append(filters, d.field(d.value(d.one("r.$field$ < 0", "r.$field$ > 350", "r.$field$ IS NULL", "r.$field$ BETWEEN 10 AND 90", "r.$field$ >= 399.5",
+			"(r.$field$ > 399 OR r.$field$ <= -99.75)", "(r.$field$ < NULLIF(1, 1) OR r.$field$ > 398)", "r.$field$ = 100", "r.$field$ < 'NaN'"))))
 	}
 	return strings.Join(filters, " AND ")
 }
@@ -151,14 +152,16 @@ func (d *draft) key() string {
 func (d *draft) aggregate() string {
 	if d.table == "summaries" {
 		return d.field(d.one("sum(r.count)", "sum(r.$field_sum)", "min(r.$field_min)", "max(r.$field_max)", "sum(r.$field_sum) / nullif(sum(r.$field_count), 0)",
-			"count(DISTINCT r.meter)", "sum(r.$field_sum) FILTER (WHERE r.region = 'north')", "max(r.time)", "count(*)", "max(r.$field_sum)", "avg(r.$field_max)"))
+			"count(DISTINCT r.meter)", "sum(r.$field_sum) FILTER (WHERE r.region = 'north')", "max(r.time)", "count(*)", "sum(r.$field_sum * ascii(r.meter))", "max(r.$field_sum)", "avg(r.$field_max)"))
 	}
 	return d.field(d.fine([]string{
 		"count(*)", "count(1)", "count(r.time)", "count(r.$field)", "min(r.$field)", "max(r.$field)", "sum(r.$field)", "avg(r.$field)", "max(r.$field) - min(r.$field)",
 		"count(DISTINCT r.meter)", "count(DISTINCT r.time::date)", "max(r.feeder)", "count(*) FILTER (WHERE extract(hour from r.time) < 6)",
-		"avg(r.$field) FILTER (WHERE r.feeder = $feeder)", "sum(count(*)) OVER ()",
+		"avg(r.$field) FILTER (WHERE r.feeder = $feeder)", "sum(count(*)) OVER ()", "sum(r.$field * 2)", "sum(length(r.meter) * r.$field / 4)",
+		"sum(CASE WHEN extract(hour from r.time) < 6 THEN r.load * 0.5 WHEN r.region = 'north' THEN r.kwh ELSE 0 END)",
 	}, []string{
-		"sum(r.$field * 2)", "count(DISTINCT r.$field)", "max(r.time)", "min(r.time)", "max(r.time_ns)", "count(r.feeder)", "count(*) FILTER (WHERE r.$field > 100)",
+		"sum(r.$field + 2)", "sum(r.load * r.kwh)", "sum(CASE WHEN r.load > 0 THEN r.load END)", "sum(CASE r.region WHEN 'north' THEN r.load ELSE 1 END)",
+		"count(DISTINCT r.$field)", "max(r.time)", "min(r.time)", "max(r.time_ns)", "count(r.feeder)", "count(*) FILTER (WHERE r.$field > 100)",
 		"percentile_cont(0.5) WITHIN GROUP (ORDER BY r.$field)", "sum(length(r.meter))", "sum(DISTINCT r.$field)",
 	}))
 }
@@ -188,7 +191,7 @@ func (d *draft) grouped() string {
 		outputs = append(outputs, d.aggregate())
 	}
 	if hasCustomers && d.oneIn(2) {
-		keys, outputs = append(keys, "c.tariff"), append(outputs, d.fine([]string{"max(c.rooms)", "count(DISTINCT c.meter)"}, []string{"sum(c.rooms)"}))
+		keys, outputs = append(keys, "c.tariff"), append(outputs, d.fine([]string{"max(c.rooms)", "count(DISTINCT c.meter)", d.field(d.value("sum(r.$field$ * c.rooms)"))}, []string{"sum(c.rooms)"}))
 	}
 	sql := fmt.Sprintf("SELECT %s FROM %s", strings.Join(slices.Concat(outputs, keys), ", "), from)
 	if len(keys) > 0 {
@@ -197,7 +200,8 @@ func (d *draft) grouped() string {
 	if having := d.aggregate(); d.oneIn(5) && !strings.Contains(having, "OVER") {
 		sql += " HAVING " + having + " IS NOT NULL"
 	}
-	if d.isOrdered = d.oneIn(2); d.isOrdered {
+	// PostgreSQL 15 itself missorts a ROLLUP whose key a filter has made constant.
+	if d.isOrdered = d.oneIn(2) && !strings.Contains(sql, "ROLLUP"); d.isOrdered {
 		sql += " ORDER BY 1 DESC"
 		for i := 2; i <= len(outputs)+len(keys); i++ {
 			sql += fmt.Sprint(", ", i)
@@ -235,6 +239,9 @@ func (d *draft) query() string {
 	switch shape := d.random.IntN(12); {
 	case shape < 2 || d.table == "latest" || d.table == "labels":
 		return d.fill(d.single())
+	case shape == 4 && d.oneIn(2):
+		d.needsPoints = true
+		return d.fill(fmt.Sprintf("SELECT %s FROM %s r WHERE %s", d.one("min(time)", "max(time)", "min(time), max(time)", "min(meter)"), d.table, d.where()))
 	case shape == 2:
 		return d.fill(d.perCustomer())
 	case shape == 3:

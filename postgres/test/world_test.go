@@ -34,7 +34,7 @@ type world struct {
 func newWorld(t testing.TB, config local.Config, settings ...string) *world {
 	t.Helper()
 	w := &world{session: newDatabase(t)}
-	config.Stores, config.Settings = cmp.Or(config.Stores, 1), append(settings, "--autopilot=false")
+	config.Stores, config.Settings = cmp.Or(config.Stores, 1), append([]string{"--autopilot=false"}, settings...)
 	w.cluster = localtest.Start(t, config)
 	w.api = localtest.Client(t, w.cluster)
 	w.exec("CREATE EXTENSION wattshed")
@@ -51,13 +51,12 @@ func (w *world) must(err error) {
 }
 
 // command runs the program against the cluster.
-func (w *world) command(args ...string) string {
+func (w *world) command(args ...string) {
 	w.Helper()
 	output, err := exec.Command(localtest.Binary(w), append(args, "--url", w.cluster.RouterURLs()[0])...).CombinedOutput()
 	if err != nil {
 		w.Fatalf("wattshed %v: %v\n%s", args, err, output)
 	}
-	return string(output)
 }
 
 type pointKey struct {
