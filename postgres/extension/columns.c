@@ -6,7 +6,7 @@
 #include "parser/parsetree.h"
 
 const char *const ws_table_names[TABLES] = {
-    [READINGS] = "readings", [SUMMARIES] = "summaries", [ENERGY] = "energy", [LATEST] = "latest", [LABELS] = "labels"};
+	[READINGS] = "readings", [SUMMARIES] = "summaries", [ENERGY] = "energy", [LATEST] = "latest", [LABELS] = "labels"};
 
 #define IN(table) (1 << (table))
 #define TIMED (IN(READINGS) | IN(SUMMARIES) | IN(ENERGY) | IN(LATEST))
@@ -16,25 +16,25 @@ static const struct {
 	Oid type;
 	int tables;
 } contents[CONTENTS] = {
-    [HOLDS_NOTHING] = {"nothing", InvalidOid, 0},
-    [HOLDS_METER] = {"meter", TEXTOID, TIMED | IN(LABELS)},
-    [HOLDS_LABEL] = {"label", TEXTOID, TIMED | IN(LABELS)},
-    [HOLDS_TIME] = {"time", TIMESTAMPTZOID, TIMED},
-    [HOLDS_TIME_NS] = {"time_ns", INT8OID, IN(READINGS)},
-    [HOLDS_VALUE] = {"value", FLOAT8OID, IN(READINGS) | IN(LATEST)},
-    [HOLDS_IS_SUMMARY] = {"is_summary", BOOLOID, IN(LATEST)},
-    [HOLDS_POINTS] = {"points", INT8OID, IN(SUMMARIES)},
-    [HOLDS_COUNT] = {"count", INT8OID, IN(SUMMARIES)},
-    [HOLDS_MIN] = {"min", FLOAT8OID, IN(SUMMARIES)},
-    [HOLDS_MAX] = {"max", FLOAT8OID, IN(SUMMARIES)},
-    [HOLDS_SUM] = {"sum", FLOAT8OID, IN(SUMMARIES)},
-    [HOLDS_MEAN_STATE] = {"mean_state", FLOAT8ARRAYOID, 0},
-    [HOLDS_FIELD] = {"field", TEXTOID, IN(ENERGY)},
-    [HOLDS_STEP] = {"step", INTERVALOID, IN(ENERGY)},
-    [HOLDS_FIGURE] = {"figure", FLOAT8OID, IN(ENERGY)},
-    [HOLDS_ESTIMATED] = {"estimated", BOOLOID, IN(ENERGY)},
-    [HOLDS_VALID_FROM] = {"valid_from", TIMESTAMPTZOID, IN(LABELS)},
-    [HOLDS_VALID_TO] = {"valid_to", TIMESTAMPTZOID, IN(LABELS)},
+	[HOLDS_NOTHING] = {"nothing", InvalidOid, 0},
+	[HOLDS_METER] = {"meter", TEXTOID, TIMED | IN(LABELS)},
+	[HOLDS_LABEL] = {"label", TEXTOID, TIMED | IN(LABELS)},
+	[HOLDS_TIME] = {"time", TIMESTAMPTZOID, TIMED},
+	[HOLDS_TIME_NS] = {"time_ns", INT8OID, IN(READINGS)},
+	[HOLDS_VALUE] = {"value", FLOAT8OID, IN(READINGS) | IN(LATEST)},
+	[HOLDS_IS_SUMMARY] = {"is_summary", BOOLOID, IN(LATEST)},
+	[HOLDS_POINTS] = {"points", INT8OID, IN(SUMMARIES)},
+	[HOLDS_COUNT] = {"count", INT8OID, IN(SUMMARIES)},
+	[HOLDS_MIN] = {"min", FLOAT8OID, IN(SUMMARIES)},
+	[HOLDS_MAX] = {"max", FLOAT8OID, IN(SUMMARIES)},
+	[HOLDS_SUM] = {"sum", FLOAT8OID, IN(SUMMARIES)},
+	[HOLDS_MEAN_STATE] = {"mean_state", FLOAT8ARRAYOID, 0},
+	[HOLDS_FIELD] = {"field", TEXTOID, IN(ENERGY)},
+	[HOLDS_STEP] = {"step", INTERVALOID, IN(ENERGY)},
+	[HOLDS_FIGURE] = {"figure", FLOAT8OID, IN(ENERGY)},
+	[HOLDS_ESTIMATED] = {"estimated", BOOLOID, IN(ENERGY)},
+	[HOLDS_VALID_FROM] = {"valid_from", TIMESTAMPTZOID, IN(LABELS)},
+	[HOLDS_VALID_TO] = {"valid_to", TIMESTAMPTZOID, IN(LABELS)},
 };
 
 #define IMPORT_HINT errhint("Make the tables with IMPORT FOREIGN SCHEMA.")
@@ -48,7 +48,7 @@ Table ws_table_named(const char *name) {
 		if (strcmp(ws_table_names[table], name) == 0)
 			return table;
 	ereport(ERROR, errcode(ERRCODE_FDW_TABLE_NOT_FOUND), errmsg("the option rows must be readings, summaries, energy, latest or labels"),
-	    IMPORT_HINT);
+		IMPORT_HINT);
 }
 
 Content ws_content_named(const char *name) {
@@ -66,7 +66,7 @@ static Column column_at(Table table, Oid relation, AttrNumber number) {
 	Content content = ws_content_named(ws_option(options, "holds"));
 	if (type != contents[content].type || !(contents[content].tables & IN(table)))
 		ereport(ERROR, errcode(ERRCODE_FDW_INVALID_DATA_TYPE),
-		    errmsg("the column \"%s\" has the wrong type or table for what it holds", get_attname(relation, number, false)), IMPORT_HINT);
+			errmsg("the column \"%s\" has the wrong type or table for what it holds", get_attname(relation, number, false)), IMPORT_HINT);
 	const char *name = ws_option(options, "name");
 	return (Column){content, name ? name : ""};
 }
@@ -74,10 +74,10 @@ static Column column_at(Table table, Oid relation, AttrNumber number) {
 Source *ws_source(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
 	Source *source = palloc(sizeof(Source));
 	*source = (Source){
-	    .table = ws_table_named(ws_option(GetForeignTable(relation)->options, "rows")),
-	    .root = root,
-	    .rel = rel,
-	    .columns = palloc0((rel->max_attr + 1) * sizeof(Column)),
+		.table = ws_table_named(ws_option(GetForeignTable(relation)->options, "rows")),
+		.root = root,
+		.rel = rel,
+		.columns = palloc0((rel->max_attr + 1) * sizeof(Column)),
 	};
 	for (AttrNumber number = 1; number <= rel->max_attr; number++)
 		source->columns[number] = column_at(source->table, relation, number);

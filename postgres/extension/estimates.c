@@ -87,8 +87,8 @@ Estimate ws_estimate(Source *source, List *restrictions, double listed) {
 	cost_qual_eval(&checks, local, source->root);
 	Cost startup = REQUEST_COST + checks.startup + (isinf(listed) ? 0 : listed * cpu_tuple_cost);
 	return (Estimate){
-	    .rows = clamp_row_est(fetched * clauselist_selectivity(source->root, local, source->rel->relid, JOIN_INNER, NULL)),
-	    .startup = startup,
-	    .total = startup + points * POINT_COST + fetched * (cpu_tuple_cost + checks.per_tuple),
+		.rows = clamp_row_est(fetched * clauselist_selectivity(source->root, local, source->rel->relid, JOIN_INNER, NULL)),
+		.startup = startup,
+		.total = startup + points * POINT_COST + fetched * (cpu_tuple_cost + checks.per_tuple),
 	};
 }

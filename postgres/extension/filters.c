@@ -16,10 +16,10 @@
 #define FLOAT_BTREE_FAM_OID 1970
 
 static const char *const tests[] = {[BTLessStrategyNumber] = "<",
-    [BTLessEqualStrategyNumber] = "<=",
-    [BTEqualStrategyNumber] = "=",
-    [BTGreaterEqualStrategyNumber] = ">=",
-    [BTGreaterStrategyNumber] = ">"};
+	[BTLessEqualStrategyNumber] = "<=",
+	[BTEqualStrategyNumber] = "=",
+	[BTGreaterEqualStrategyNumber] = ">=",
+	[BTGreaterStrategyNumber] = ">"};
 
 Filter *ws_new_filter(Column column, const char *test, Node *value) {
 	Filter *filter = palloc(sizeof(Filter));
@@ -47,8 +47,8 @@ static int strategy_of(Content content, Oid operator, Oid collation, Oid type) {
 	}
 	case HOLDS_TIME:
 		return type == TIMESTAMPTZOID || type == TIMESTAMPOID || type == DATEOID
-		    ? get_op_opfamily_strategy(operator, DATETIME_BTREE_FAM_OID)
-		    : 0;
+			? get_op_opfamily_strategy(operator, DATETIME_BTREE_FAM_OID)
+			: 0;
 	case HOLDS_TIME_NS:
 		return type == INT8OID || type == INT4OID ? get_op_opfamily_strategy(operator, INTEGER_BTREE_FAM_OID) : 0;
 	case HOLDS_VALUE:
@@ -73,7 +73,7 @@ static Filter *comparison(Source *source, OpExpr *clause, bool commuted) {
 	strategy = commuted ? BTMaxStrategyNumber + 1 - strategy : strategy;
 	Filter *filter = ws_new_filter(column, tests[strategy], value);
 	filter->day = day;
-	filter->loose = day != NIL; /* Where clocks go back over midnight, a date is not one range. */
+	filter->loose = day != NIL;          /* Where clocks go back over midnight, a date is not one range. */
 	if (column.content == HOLDS_VALUE) { /* The cluster can only find the meters that have such a value. */
 		filter->loose = true;
 		return source->table == READINGS ? filter : NULL;

@@ -113,7 +113,7 @@ static List *unit_grain(int unit, const char *zone) {
 static bool is_extraction(Node *e) {
 	Oid f = function_of(e);
 	return f == F_EXTRACT_TEXT_TIMESTAMPTZ || f == F_EXTRACT_TEXT_TIMESTAMP || f == F_DATE_PART_TEXT_TIMESTAMPTZ ||
-	    f == F_DATE_PART_TEXT_TIMESTAMP;
+		f == F_DATE_PART_TEXT_TIMESTAMP;
 }
 
 /* quotient_grain is for floor(extract(unit from time) / n), by which Grafana and Superset make steps. */
@@ -205,7 +205,7 @@ static pg_tz *find_zone(const char *name) {
 		return pg_tzset_offset(-offset);
 	case DYNTZ:
 		ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("the meaning of the abbreviation \"%s\" has changed over time", name),
-		    errhint("Give the zone's full name, such as '%s'.", pg_get_timezone_name(zone)));
+			errhint("Give the zone's full name, such as '%s'.", pg_get_timezone_name(zone)));
 	}
 	if (!(zone = pg_tzset(name)))
 		ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE), errmsg("time zone \"%s\" not recognized", name));

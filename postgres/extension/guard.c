@@ -35,18 +35,18 @@ static bool only_reads(Node *statement) {
 }
 
 static void guard(PlannedStmt *planned, const char *text, bool read_only_tree, ProcessUtilityContext context, ParamListInfo parameters,
-    QueryEnvironment *environment, DestReceiver *receiver, QueryCompletion *completion) {
+	QueryEnvironment *environment, DestReceiver *receiver, QueryCompletion *completion) {
 	if (confined && !superuser() && !only_reads(planned->utilityStmt))
 		ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-		    errmsg("%s is not allowed, since this server only reads", CreateCommandName(planned->utilityStmt)),
-		    errhint("To keep tables of your own beside Wattshed's, add the extension to your own PostgreSQL."));
+			errmsg("%s is not allowed, since this server only reads", CreateCommandName(planned->utilityStmt)),
+			errhint("To keep tables of your own beside Wattshed's, add the extension to your own PostgreSQL."));
 	(next_hook ? next_hook : standard_ProcessUtility)(
-	    planned, text, read_only_tree, context, parameters, environment, receiver, completion);
+		planned, text, read_only_tree, context, parameters, environment, receiver, completion);
 }
 
 void ws_guard_init(void) {
 	DefineCustomBoolVariable("wattshed.confined", "Lets all but superusers run only the statements that read.",
-	    "It holds in the sessions that have loaded the extension, so preload that.", &confined, false, PGC_SUSET, 0, NULL, NULL, NULL);
+		"It holds in the sessions that have loaded the extension, so preload that.", &confined, false, PGC_SUSET, 0, NULL, NULL, NULL);
 	next_hook = ProcessUtility_hook;
 	ProcessUtility_hook = guard;
 }

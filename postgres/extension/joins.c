@@ -22,7 +22,8 @@ List *ws_join_clauses(Source *source) {
 	RelOptInfo *rel = source->rel;
 	List *clauses = list_copy(rel->joininfo), *local = NIL;
 	for (AttrNumber number = 1; rel->has_eclass_joins && number <= rel->max_attr; number++)
-		clauses = list_concat(clauses, generate_implied_equalities_for_column(source->root, rel, is_member_at, &number, rel->lateral_referencers));
+		clauses = list_concat(
+			clauses, generate_implied_equalities_for_column(source->root, rel, is_member_at, &number, rel->lateral_referencers));
 	ListCell *cell;
 	foreach (cell, clauses)
 		if (!join_clause_is_movable_to(lfirst(cell), rel) || !ws_filters(source, list_make1(lfirst(cell)), &local))

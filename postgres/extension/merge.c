@@ -64,8 +64,8 @@ static Column partial_of(Source *source, Aggref *aggregate) {
 		Oid function;
 		Content of, partial;
 	} partials[] = {{F_COUNT_ANY, HOLDS_METER, HOLDS_POINTS}, {F_COUNT_ANY, HOLDS_TIME, HOLDS_POINTS},
-	    {F_COUNT_ANY, HOLDS_VALUE, HOLDS_COUNT}, {F_MIN_FLOAT8, HOLDS_VALUE, HOLDS_MIN}, {F_MAX_FLOAT8, HOLDS_VALUE, HOLDS_MAX},
-	    {F_AVG_FLOAT8, HOLDS_VALUE, HOLDS_MEAN_STATE}};
+		{F_COUNT_ANY, HOLDS_VALUE, HOLDS_COUNT}, {F_MIN_FLOAT8, HOLDS_VALUE, HOLDS_MIN}, {F_MAX_FLOAT8, HOLDS_VALUE, HOLDS_MAX},
+		{F_AVG_FLOAT8, HOLDS_VALUE, HOLDS_MEAN_STATE}};
 	if (source->table != READINGS || !is_plain(aggregate))
 		return (Column){HOLDS_NOTHING, ""};
 	Column column = ws_column(source, sole_argument(aggregate));
@@ -208,7 +208,7 @@ static bool collapses_rows(Query *query) {
 static Oid own_function(Source *source, const char *name, Oid argument) {
 	Oid handler = GetForeignDataWrapper(GetForeignServer(source->rel->serverid)->fdwid)->fdwhandler;
 	Oid function = GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, PointerGetDatum(name), PointerGetDatum(buildoidvector(&argument, 1)),
-	    ObjectIdGetDatum(get_func_namespace(handler)));
+		ObjectIdGetDatum(get_func_namespace(handler)));
 	if (!OidIsValid(function))
 		elog(ERROR, "the extension lacks its function %s", name);
 	return function;
@@ -223,7 +223,7 @@ static Expr *stored(Source *source, Column partial) {
 	char *title = psprintf("%s%s%s", ws_content_name(partial.content), partial.name[0] ? " of " : "", partial.name);
 	Const *named = makeConst(TEXTOID, -1, DEFAULT_COLLATION_OID, -1, CStringGetTextDatum(title), false, false);
 	FuncExpr *call = makeFuncExpr(own_function(source, "wattshed_stored", TEXTOID), ws_content_type(partial.content), list_make1(named),
-	    InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
+		InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
 	PlaceHolderVar *added = make_placeholder_expr(source->root, (Expr *)call, bms_copy(source->rel->relids));
 	find_placeholder_info(source->root, added, true)->ph_needed = bms_make_singleton(0);
 	source->stored = lappend(source->stored, added);
@@ -283,7 +283,7 @@ void ws_merge(Source *source) {
 	if (!can_be_merged || (uses.matters_how_many && !collapses_rows(root->parse)) || contain_volatile_functions((Node *)root->parse))
 		return;
 	if (tells_apart((Node *)root->processed_tlist, &uses) || tells_apart(root->parse->havingQual, &uses) ||
-	    tells_apart((Node *)source->local, &uses) || joins_tell_apart(&uses))
+		tells_apart((Node *)source->local, &uses) || joins_tell_apart(&uses))
 		return;
 
 	source->merged = true;

@@ -13,9 +13,9 @@ static void check_step(Source *source) {
 	ListCell *cell;
 	foreach (cell, list_concat_copy(tested, source->rel->reltarget->exprs))
 		if (ws_column(source, lfirst(cell)).content == HOLDS_STEP &&
-		    (list_member(tested, lfirst(cell)) || ws_is_joined(source, lfirst(cell))))
+			(list_member(tested, lfirst(cell)) || ws_is_joined(source, lfirst(cell))))
 			ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("energy takes only one step at a time"),
-			    errhint("Write step = '1 hour', with any constant or parameter."));
+				errhint("Write step = '1 hour', with any constant or parameter."));
 }
 
 static void size_table(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
@@ -53,8 +53,8 @@ static List *stored_order(Source *source) {
 }
 
 static void add_scan(Source *source, Estimate estimate, List *order, Relids outer, const char *time_order) {
-	ForeignPath *path = create_foreignscan_path(source->root, source->rel, NULL, estimate.rows, estimate.startup, estimate.total, order, outer,
-		NULL, list_make1(makeString(pstrdup(time_order))));
+	ForeignPath *path = create_foreignscan_path(source->root, source->rel, NULL, estimate.rows, estimate.startup, estimate.total, order,
+		outer, NULL, list_make1(makeString(pstrdup(time_order))));
 	add_path(source->rel, &path->path);
 }
 

@@ -39,7 +39,7 @@ static List *merged_target(Source *source) {
 	for (AttrNumber number = 1; number <= source->rel->max_attr; number++) {
 		bool is_dropped = source->columns[number].content == HOLDS_NOTHING;
 		expressions =
-		    lappend(expressions, is_dropped ? (Node *)makeNullConst(INT4OID, -1, InvalidOid) : (Node *)ws_variable(source, number));
+			lappend(expressions, is_dropped ? (Node *)makeNullConst(INT4OID, -1, InvalidOid) : (Node *)ws_variable(source, number));
 	}
 	PathTarget target = {.exprs = list_concat(expressions, source->stored)};
 	return make_tlist_from_pathtarget(&target);
@@ -57,7 +57,7 @@ static void append_outputs(StringInfo json, StringInfo words, List **contents, S
 		ws_append_column(json, column);
 		appendStringInfoChar(json, '}');
 		appendStringInfo(
-		    words, "%s%s%s%s", outputs++ ? ", " : ": ", ws_content_name(column.content), column.name[0] ? " " : "", column.name);
+			words, "%s%s%s%s", outputs++ ? ", " : ": ", ws_content_name(column.content), column.name[0] ? " " : "", column.name);
 	}
 	appendStringInfoChar(json, ']');
 }
@@ -122,5 +122,6 @@ ForeignScan *ws_plan(PlannerInfo *root, RelOptInfo *rel, Oid relation, ForeignPa
 		list_make3(makeString(words->data), makeString(pushed), makeString(spell_clauses(source, relation, clauses.unpushed))));
 	/* A row of an UPDATE may be checked again without the scan, from a whole copy. */
 	List *rechecks = root->rowMarks ? clauses.pushed : NIL;
-	return make_foreignscan(target, clauses.local, rel->relid, clauses.values, items, source->stored ? merged_target(source) : NIL, rechecks, outer);
+	return make_foreignscan(
+		target, clauses.local, rel->relid, clauses.values, items, source->stored ? merged_target(source) : NIL, rechecks, outer);
 }

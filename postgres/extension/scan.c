@@ -44,12 +44,12 @@ static void begin_scan(ForeignScanState *node, int flags) {
 	ForeignScan *plan = (ForeignScan *)node->ss.ps.plan;
 	TableScan *scan = node->fdw_state = palloc(sizeof(TableScan));
 	*scan = (TableScan){
-	    .query = node->ss.ps.state,
-	    .plan = plan->fdw_private,
-	    .values = ExecInitExprList(plan->fdw_exprs, &node->ss.ps),
-	    .stream = ws_stream(),
-	    .batch_memory = AllocSetContextCreate(CurrentMemoryContext, "wattshed batch", ALLOCSET_DEFAULT_SIZES),
-	    .unlinker = {.func = unlink_scan, .arg = scan},
+		.query = node->ss.ps.state,
+		.plan = plan->fdw_private,
+		.values = ExecInitExprList(plan->fdw_exprs, &node->ss.ps),
+		.stream = ws_stream(),
+		.batch_memory = AllocSetContextCreate(CurrentMemoryContext, "wattshed batch", ALLOCSET_DEFAULT_SIZES),
+		.unlinker = {.func = unlink_scan, .arg = scan},
 	};
 	dlist_push_head(&scans, &scan->link);
 	MemoryContextRegisterResetCallback(CurrentMemoryContext, &scan->unlinker);
@@ -125,11 +125,11 @@ static void check_budget(TableScan *scan) {
 		return;
 	const char *table = ws_table_names[intVal(plan_item(largest, PLAN_TABLE))], *unpushed = strVal(plan_item(largest, PLAN_UNPUSHED));
 	ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED),
-	    unpushed[0] ? errmsg("the query reads over %.0f rows, because the cluster cannot apply %s to %s", ws_max_rows, unpushed, table)
-	                : errmsg("the query reads over %.0f rows, most of them from %s", ws_max_rows, table),
-	    errdetail("It reads %s.", strVal(plan_item(largest, PLAN_SOURCE))),
-	    errhint("Narrow it by a range of time, by meter or by a label, or ask only for count, min, max, sum and avg. "
-	            "The limit is wattshed.max_rows."));
+		unpushed[0] ? errmsg("the query reads over %.0f rows, because the cluster cannot apply %s to %s", ws_max_rows, unpushed, table)
+					: errmsg("the query reads over %.0f rows, most of them from %s", ws_max_rows, table),
+		errdetail("It reads %s.", strVal(plan_item(largest, PLAN_SOURCE))),
+		errhint("Narrow it by a range of time, by meter or by a label, or ask only for count, min, max, sum and avg. "
+				"The limit is wattshed.max_rows."));
 }
 
 /* fetch_batch returns false if there are no more rows. */

@@ -35,8 +35,8 @@ static List *list_columns(Oid server) {
 static char *definition_of(Listed *listed) {
 	Column column = listed->column;
 	return psprintf("%s %s OPTIONS (holds '%s'%s%s)%s", quote_identifier(listed->title), format_type_be(ws_content_type(column.content)),
-	    ws_content_name(column.content), column.name[0] ? ", name " : "", column.name[0] ? quote_literal_cstr(column.name) : "",
-	    column.content == HOLDS_METER ? " COLLATE pg_catalog.\"C\"" : "");
+		ws_content_name(column.content), column.name[0] ? ", name " : "", column.name[0] ? quote_literal_cstr(column.name) : "",
+		column.content == HOLDS_METER ? " COLLATE pg_catalog.\"C\"" : "");
 }
 
 List *ws_import(ImportForeignSchemaStmt *statement, Oid server) {
@@ -51,8 +51,8 @@ List *ws_import(ImportForeignSchemaStmt *statement, Oid server) {
 			if (strcmp(((Listed *)lfirst(cell))->table, name) == 0)
 				appendStringInfo(definitions, "%s%s", definitions->len ? ", " : "", definition_of(lfirst(cell)));
 		commands = lappend(commands,
-		    psprintf("CREATE FOREIGN TABLE %s (%s) SERVER %s OPTIONS (rows '%s')", name, definitions->data,
-		        quote_identifier(statement->server_name), name));
+			psprintf("CREATE FOREIGN TABLE %s (%s) SERVER %s OPTIONS (rows '%s')", name, definitions->data,
+				quote_identifier(statement->server_name), name));
 	}
 	return commands;
 }
@@ -60,7 +60,7 @@ List *ws_import(ImportForeignSchemaStmt *statement, Oid server) {
 /* options_of returns a column's options as the catalog keeps them. */
 static Datum options_of(Column column) {
 	Datum options[] = {
-	    CStringGetTextDatum(psprintf("holds=%s", ws_content_name(column.content))), CStringGetTextDatum(psprintf("name=%s", column.name))};
+		CStringGetTextDatum(psprintf("holds=%s", ws_content_name(column.content))), CStringGetTextDatum(psprintf("name=%s", column.name))};
 	return PointerGetDatum(construct_array(options, column.name[0] ? 2 : 1, TEXTOID, -1, false, TYPALIGN_INT));
 }
 
@@ -75,7 +75,7 @@ Datum wattshed_columns(PG_FUNCTION_ARGS) {
 	foreach (cell, list_columns(server->serverid)) {
 		Listed *listed = lfirst(cell);
 		Datum row[] = {CStringGetTextDatum(listed->table), CStringGetTextDatum(listed->title), options_of(listed->column),
-		    CStringGetTextDatum(definition_of(listed))};
+			CStringGetTextDatum(definition_of(listed))};
 		tuplestore_putvalues(result->setResult, result->setDesc, row, (bool[lengthof(row)]){false});
 	}
 	PG_RETURN_VOID();

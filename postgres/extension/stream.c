@@ -92,9 +92,9 @@ static bool pass_socket(int socket) {
 	} rights = {.header = {.cmsg_len = CMSG_LEN(sizeof socket), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS}};
 	memcpy(CMSG_DATA(&rights.header), &socket, sizeof socket);
 	struct msghdr message = {.msg_iov = &(struct iovec){.iov_base = "S", .iov_len = 1},
-	    .msg_iovlen = 1,
-	    .msg_control = &rights,
-	    .msg_controllen = sizeof rights};
+		.msg_iovlen = 1,
+		.msg_control = &rights,
+		.msg_controllen = sizeof rights};
 	return sendmsg(reader_socket, &message, MSG_NOSIGNAL) == 1;
 }
 
@@ -115,7 +115,7 @@ static void transfer(Stream *stream, int event, char *bytes, size_t size) {
 			await(stream, event);
 		else
 			ereport(ERROR, errcode(ERRCODE_FDW_ERROR), errmsg("the session's wattshed-reader ended before its answer did"),
-			    errhint("Run the query again. PostgreSQL's log may have the cause."));
+				errhint("Run the query again. PostgreSQL's log may have the cause."));
 	}
 }
 
@@ -157,7 +157,7 @@ void ws_open(Stream *stream, StringInfo request) {
 	ws_close(stream);
 	if (!try_open(stream) && !try_open(stream))
 		ereport(
-		    ERROR, errcode(ERRCODE_FDW_ERROR), errmsg("wattshed-reader ends as soon as it starts; PostgreSQL's log may have the cause"));
+			ERROR, errcode(ERRCODE_FDW_ERROR), errmsg("wattshed-reader ends as soon as it starts; PostgreSQL's log may have the cause"));
 	transfer(stream, WL_SOCKET_WRITEABLE, request->data, request->len);
 }
 
@@ -174,7 +174,7 @@ static void warn_once(Stream *stream, char *warning) {
 static void fail(const char *state) {
 	const char *message = state + strlen(state) + 1, *hint = message + strlen(message) + 1;
 	ereport(ERROR, errcode(MAKE_SQLSTATE(state[0], state[1], state[2], state[3], state[4])), errmsg("%s", message),
-	    hint[0] ? errhint("%s", hint) : 0);
+		hint[0] ? errhint("%s", hint) : 0);
 }
 
 bool ws_receive(Stream *stream) {

@@ -173,7 +173,8 @@ typedef struct Estimate {
 /* ws_estimate takes the most meters that a join lets through. */
 extern Estimate ws_estimate(Source *source, List *restrictions, double listed);
 extern void ws_path_routines(FdwRoutine *routines);
-extern ForeignScan *ws_plan(PlannerInfo *root, RelOptInfo *rel, Oid relation, ForeignPath *path, List *target, List *restrictions, Plan *outer);
+extern ForeignScan *ws_plan(
+	PlannerInfo *root, RelOptInfo *rel, Oid relation, ForeignPath *path, List *target, List *restrictions, Plan *outer);
 extern void ws_scan_routines(FdwRoutine *routines);
 
 /* schema.c makes the tables. */

@@ -22,9 +22,9 @@ static char *session_token;
 
 void _PG_init(void) {
 	DefineCustomStringVariable("wattshed.token", "The token to read with, where the user mapping has none.", NULL, &session_token, "",
-	    PGC_BACKEND, GUC_NO_SHOW_ALL | GUC_SUPERUSER_ONLY, NULL, NULL, NULL);
+		PGC_BACKEND, GUC_NO_SHOW_ALL | GUC_SUPERUSER_ONLY, NULL, NULL, NULL);
 	DefineCustomRealVariable("wattshed.max_rows", "The most rows that one query may fetch from the cluster.", "0 stands for no limit.",
-	    &ws_max_rows, 1e8, 0, 1e18, PGC_SUSET, 0, NULL, NULL, NULL);
+		&ws_max_rows, 1e8, 0, 1e18, PGC_SUSET, 0, NULL, NULL, NULL);
 	ws_guard_init();
 }
 
@@ -49,12 +49,12 @@ static const struct {
 	Oid catalog;
 	const char *name;
 } known_options[] = {
-    {ForeignServerRelationId, "url"},
-    {ForeignServerRelationId, "ca_file"},
-    {UserMappingRelationId, "token"},
-    {ForeignTableRelationId, "rows"},
-    {AttributeRelationId, "holds"},
-    {AttributeRelationId, "name"},
+	{ForeignServerRelationId, "url"},
+	{ForeignServerRelationId, "ca_file"},
+	{UserMappingRelationId, "token"},
+	{ForeignTableRelationId, "rows"},
+	{AttributeRelationId, "holds"},
+	{AttributeRelationId, "name"},
 };
 
 static void check_known(Oid catalog, const char *name) {
@@ -62,7 +62,7 @@ static void check_known(Oid catalog, const char *name) {
 		if (known_options[i].catalog == catalog && strcmp(known_options[i].name, name) == 0)
 			return;
 	ereport(ERROR, errcode(ERRCODE_FDW_INVALID_OPTION_NAME), errmsg("there is no option \"%s\" here", name),
-	    errhint("A server takes url and ca_file, and a user mapping takes token."));
+		errhint("A server takes url and ca_file, and a user mapping takes token."));
 }
 
 Datum wattshed_validator(PG_FUNCTION_ARGS) {
@@ -73,7 +73,7 @@ Datum wattshed_validator(PG_FUNCTION_ARGS) {
 		check_known(catalog, lfirst_node(DefElem, cell)->defname);
 	if (catalog == ForeignServerRelationId && !ws_option(options, "url"))
 		ereport(ERROR, errcode(ERRCODE_FDW_OPTION_NAME_NOT_FOUND), errmsg("the server needs the option url"),
-		    errhint("Give the routers, such as OPTIONS (url 'https://a:8086,https://b:8086')."));
+			errhint("Give the routers, such as OPTIONS (url 'https://a:8086,https://b:8086')."));
 	if (ws_option(options, "ca_file") && !superuser())
 		ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE), errmsg("only a superuser may name a file of the server"));
 	if (catalog == ForeignTableRelationId)

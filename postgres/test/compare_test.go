@@ -39,6 +39,7 @@ func firstDifference(got, want []string) string {
 }
 
 func TestGeneratedQueriesAgreeWithPlainTables(t *testing.T) {
+	t.Parallel()
 	for _, keepRaw := range []bool{false, true} {
 		t.Run(fmt.Sprint("keep-raw=", keepRaw), func(t *testing.T) {
 			t.Parallel()
