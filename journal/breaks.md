@@ -60,6 +60,45 @@ These are milliseconds from `tools/energycost.py`, in three alternating runs on 
 In profiles, 55 to 83% of a store's time goes to reading the tiers. Leaving out the search for silent meters, which was the first suspect, changed nothing that could be told from the noise.
 What would remove the cost is not built: each block could list the meters that have a fall or a steep step, so that the day ahead need not be decoded.
 
+### A second attempt
+
+The [next rule](#a-sound-step-that-undoes-a-fall) needs the day before a range too. That made the 400 meters' last hours 22 ms for a feeder and 78 for the fleet, and their hour 41 and 128.
+
+| Change | The fleet's query, ms, in one run each |
+|---|---|
+| Annexes, which hold the tool's imported readings, are read as integers like blocks | The 400 meters' hour: 128 to 79 |
+| Cold rows that show all their readings go to the rule as one column, and a value that is a row's least, greatest and sum is converted once | The 4,000 meters' cold day: 431 to 281 |
+| The same for a single such row between others, which was taken back | The 400 meters' cold day: 89 to 111 |
+
+These are milliseconds in three alternating runs on two cores, before that last change was taken back.
+
+| Register | `c330190e`, feeder | Now | `c330190e`, fleet | Now |
+|---|--:|--:|--:|--:|
+| 400 meters every 15 s: the last hours | 5.1 to 5.5 | 11 to 12 | 15 to 19 | 40 to 46 |
+| An hour, two days ago | 3.7 to 4.8 | 25 to 26 | 14 to 17 | 77 to 86 |
+| A hot day | 18 to 27 | 31 to 33 | 73 to 99 | 108 to 124 |
+| A cold day | 20 to 35 | 41 to 43 | 99 to 135 | 112 to 124 |
+| 4,000 every 15 minutes: the last hours | 1.8 to 2.9 | 2.4 to 2.7 | 18 to 23 | 26 to 29 |
+| An hour, two days ago | 2.0 to 3.0 | 4.9 to 5.0 | 22 to 26 | 47 to 51 |
+| A hot day | 2.5 to 4.3 | 5.6 to 6.1 | 41 to 55 | 82 to 85 |
+| A cold day | 9 to 14 | 20 to 22 | 133 to 188 | 298 to 310 |
+| 27 cold days | 79 to 104 | 203 to 216 | 1,396 to 2,103 | 2,697 to 3,205 |
+
+The last row's readings begin just a day before its range, so the router searches further for every meter.
+
+The list of falls for each block was not built, because it does not remove the cost.
+
+- The step from one file to the next is in neither list. Judging it takes each meter's first and last reading in each file, and finding those is half the cost of reading it all.
+- A merge copies chunks unread, and late points lie in annexes that overlap the blocks. Neither can keep a list true without reading.
+- The guard needs the number of readings too, and a meter that reports every 15 minutes has only a few in each block.
+
+A store could remember which meters it has found sound. That would help a dashboard and flatter this tool, which repeats its questions, but not a bill, and a late point would have to undo it. **The goal stays missed for totals:** see [the benchmarks](../docs/benchmarks.md#energy).
+
+## Energy without the first group
+
+That group names the files of facts and exchanges, so every query of energy waited while it had no majority, even in a cluster that had none. Answering with a mark would have billed across unknown exchanges.
+Now the group tells control before its first import of either. Until then, a router that cannot reach the group asks control, and answers if control still knows of none.
+
 ## A sound step that undoes a fall
 
 A register that reports every 15 s read 0.8 kWh low for an hour. Its fall was a break, but its return was a sound step beyond the 96 readings, and counted with no mark. Reading a little high gives the same in the other order, which no one had listed.

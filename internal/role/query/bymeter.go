@@ -91,12 +91,12 @@ func (r *Rows) integers(f int) []int64 {
 	if f >= len(r.scales) || r.scales[f] == column.AsValues {
 		return nil
 	}
-	return r.scaled(f, 0, len(r.Values[f])).Integers
+	return r.scaled(f).Integers
 }
 
 // scaled returns field f of the points from index from up to to, in the rows' own memory.
-func (r *Rows) scaled(f, from, to int) column.Scaled {
-	values, scale := r.Values[f][from:to], column.AsValues
+func (r *Rows) scaled(f int) column.Scaled {
+	values, scale := r.Values[f], column.AsValues
 	if f < len(r.scales) {
 		scale = r.scales[f]
 	}

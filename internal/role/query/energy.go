@@ -30,6 +30,10 @@ func errShortHold(bucket int64) error {
 const uncoveredWarning = "some readings of a meter lie further apart than its hold, so the rows leave out time between them; " +
 	"give a longer hold, or declare the meter's _interval"
 
+// outskirtsWarning tells a mark that may pass from that of a break.
+const outskirtsWarning = "some readings around the range could not be read or searched, so the answer is estimated though it may have no break; " +
+	"ask again later, or choose fewer meters"
+
 func (r *Reader) energy(ctx context.Context, q plan.Plan, of plan.Energy) (*Answer, error) {
 	s, err := r.energySurvey(of.Field, of.Hold)
 	if err != nil {
@@ -202,10 +206,13 @@ func (b *energyBooks) lastRows() (cursor, error) {
 	return rows, nil
 }
 
-// warn gives the answer its warning as soon as that is known to be due.
+// warn gives the answer its warnings as soon as they are known to be due.
 func (b *energyBooks) warn() {
 	if b.unplaced.Breaks > 0 || b.unplaced.Covered != (energy.Amount{}) {
 		b.answer.Warn(uncoveredWarning)
+	}
+	if b.answer.Figures.LacksOutskirts {
+		b.answer.Warn(outskirtsWarning)
 	}
 }
 

@@ -3,10 +3,12 @@ package query
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
@@ -26,6 +28,8 @@ type energyPage struct {
 	// held is the memory that has been taken for the Integrator.
 	held int
 	row  energy.Row
+	// These have room for the readings of cold rows that hide none.
+	shownTimes, shownValues []int64
 
 	// These describe the meter in hand. away has its absences that end after its last reading.
 	id     []byte
@@ -88,7 +92,7 @@ func (e *energyPage) add(rows *Rows) error {
 	switch {
 	case !e.chosen:
 	case rows.Raw():
-		e.addPoints(rows)
+		e.addPoints(rows.Times, rows.scaled(0))
 	default:
 		return e.addSummaries(rows)
 	}
@@ -109,15 +113,34 @@ func (e *energyPage) grant() error {
 	return nil
 }
 
-func (e *energyPage) addPoints(rows *Rows) {
-	for from, to := 0, 0; to < len(rows.Times); from = to {
-		if e.arrive(rows.Times[from]); len(e.away) == 0 {
-			to = len(rows.Times)
+func (e *energyPage) addPoints(times []int64, values column.Scaled) {
+	for from, to := 0, 0; to < len(times); from = to {
+		if e.arrive(times[from]); len(e.away) == 0 {
+			to = len(times)
 		} else {
-			to = max(from+1, rows.reach(from, max(e.away[0].From, e.homeUntil)))
+			to, _ = slices.BinarySearch(times, max(e.away[0].From, e.homeUntil, times[from]+1))
 		}
-		e.integrator.AddPoints(rows.Times[from:to], rows.scaled(0, from, to))
+		e.integrator.AddPoints(times[from:to], column.Scaled{Integers: values.Integers[from:to], Scale: values.Scale})
 	}
+}
+
+// showsAll reports whether a row's flow has all its readings.
+func showsAll(f *point.FieldSummaries, i int) bool {
+	return i < len(f.Flows) && f.Counts[i] == int64(f.Flows[i].Known)
+}
+
+// addShown adds the readings of such rows from an index on, and returns how many rows those are. A column of readings costs a fraction
+// of what its rows would.
+func (e *energyPage) addShown(f *point.FieldSummaries, from int) (rows int) {
+	times, values := e.shownTimes[:0], e.shownValues[:0]
+	for i := from; showsAll(f, i); i, rows = i+1, rows+1 {
+		for _, end := range f.Flows[i].Ends[:f.Counts[i]] {
+			times, values = append(times, end.Time), append(values, int64(end.Value))
+		}
+	}
+	e.shownTimes, e.shownValues = times, values
+	e.addPoints(times, column.Scaled{Integers: values, Scale: column.AsValues})
+	return rows
 }
 
 func (e *energyPage) addSummaries(rows *Rows) error {
@@ -129,6 +152,8 @@ func (e *energyPage) addSummaries(rows *Rows) error {
 		case f.Counts[i] == 0:
 		case e.cutsBuckets && inRange:
 			return errCutBuckets(e.bucket)
+		case showsAll(f, i) && showsAll(f, i+1) && !e.cutsBuckets:
+			i += e.addShown(f, i) - 1
 		case hasFlow(i):
 			if e.row = rowOf(f, i); inRange && e.mayHideGap(&e.row) {
 				return errShortHold(e.bucket)

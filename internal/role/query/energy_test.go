@@ -389,7 +389,7 @@ func TestTheRowsNearTimeThatCannotBeReadAreMarked(t *testing.T) {
 	q := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}}
 	q.From, q.To = longBegin, longBegin+30*oneHour
 	rows, err := energyRows(t, c, q)
-	if far, near := rows[q.From], rows[q.To-oneHour]; err != nil || far.estimated || !near.estimated || near.part != near.value {
+	if far, near := rows[q.From], rows[q.To-oneHour]; err != nil || far.estimated || !near.estimated || !near.warned || near.part != near.value {
 		t.Errorf("the first row is %+v, and the last %+v: %v", far, near, err)
 	}
 }

@@ -81,7 +81,7 @@ func (w *windowsPage) add(rows *Rows) error {
 		w.points.Reset() // An earlier point that the cursor happened to give may not be the last with the field.
 		return nil
 	}
-	w.points.Add(rows.Times, rows.scaled(0, 0, len(rows.Times)))
+	w.points.Add(rows.Times, rows.scaled(0))
 	return w.holdPoints()
 }
 
@@ -217,7 +217,7 @@ func (w *windowsPage) reread() error {
 	w.points.Reset()
 	return block.Each(w.src.Hot(sel), func(piece *point.Series) error {
 		rows.setSeries(piece, sel.Skip)
-		w.points.Add(rows.Times, rows.scaled(0, 0, len(rows.Times)))
+		w.points.Add(rows.Times, rows.scaled(0))
 		return w.holdPoints()
 	})
 }

@@ -7,14 +7,8 @@ func ColumnsOf(source point.Cursor[point.Series]) point.Cursor[Columns] {
 	return &convertedSeries{Cursor: source}
 }
 
-// ColumnsWithout is ColumnsOf for the fields that are not skipped.
-func ColumnsWithout(source point.Cursor[point.Series], skip point.FieldSet) point.Cursor[Columns] {
-	return &convertedSeries{Cursor: source, skip: skip}
-}
-
 type convertedSeries struct {
 	point.Cursor[point.Series]
-	skip           point.FieldSet
 	out, milestone Columns
 }
 
@@ -28,11 +22,7 @@ func (c *convertedSeries) Next() (*Columns, error) {
 		return asMilestone(&c.milestone, piece.Meter, piece.Partition, 0), nil
 	}
 	c.out.Meter, c.out.Partition = piece.Meter, piece.Partition
-	if c.skip == 0 {
-		c.out.SetSeries(piece)
-	} else {
-		c.out.SetWithout(piece, c.skip)
-	}
+	c.out.SetSeries(piece)
 	c.out.Reduce()
 	return &c.out, nil
 }

@@ -48,17 +48,6 @@ func (p *Points) SetSeries(s *point.Series) {
 	}
 }
 
-// SetWithout is SetSeries for the fields that are not skipped. The series must have no further columns.
-func (p *Points) SetWithout(s *point.Series, skip point.FieldSet) {
-	p.Times, p.Fields = s.Times, point.FirstFields(len(s.Values))&^skip
-	p.Columns = Resized(p.Columns, p.Fields.Len())
-	columns := p.Columns
-	for f := range p.Fields.All() {
-		columns[0].set(s.Values[f])
-		columns = columns[1:]
-	}
-}
-
 func (s *Scaled) set(values []point.Value) {
 	// A field mostly has the scale that it had in the last chunk.
 	s.Integers, s.Scale = Resized(s.Integers, len(values)), max(s.Scale, 0)

@@ -17,7 +17,10 @@ func (s *Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 	sel = s.withFields(sel)
 	sel.From = max(sel.From, v.Catalog.Below)
 	// An annex's row is the whole point. Of rows with one timestamp, a merge gives that of its first cursor first.
-	cursors := []point.Cursor[block.Columns]{block.ColumnsWithout(s.annexes.Join(sel, nil, block.Merge[point.Series]), sel.Skip)}
+	var cursors []point.Cursor[block.Columns]
+	for _, late := range s.annexes.Readers(sel) {
+		cursors = append(cursors, block.AsColumns(late).Scan(sel))
+	}
 	for _, b := range v.Closed {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			cursors = append(cursors, block.AsColumns(b.Reader).Scan(sel))

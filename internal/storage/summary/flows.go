@@ -2,6 +2,7 @@ package summary
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
@@ -223,6 +224,13 @@ func (r *flowReader) values(rows []int, place func(row int) *point.Value, guesse
 		r.bad = true
 	default:
 		r.lists.ReadLevel(list)
+		// Most rows have no loss, and those of one reading have no gain.
+		if isAmount := scale > r.scale; isAmount && chosen == 1 && !slices.ContainsFunc(list, func(n int64) bool { return n != 0 }) {
+			for _, row := range rows {
+				*place(row) = point.Zero
+			}
+			return
+		}
 		// Amounts of whole seconds end in three zeros, which would cost most of the time to take off one by one.
 		var finer int64
 		for i, row := range rows {

@@ -122,6 +122,17 @@ func (f *figures) rescale(scale int) {
 	f.scale = scale
 }
 
+// toValues is rescale(asValues). The rows of a meter that reports once a bucket or less have one value thrice, which it converts once.
+func (f *figures) toValues() {
+	if lows := f.columns[least]; f.scale >= 0 && slices.Equal(lows, f.columns[sum]) && slices.Equal(lows, f.columns[greatest]) {
+		(&column.Scaled{Integers: lows, Scale: f.scale}).ToValues()
+		copy(f.columns[greatest], lows)
+		copy(f.columns[sum], lows)
+		f.scale = asValues
+	}
+	f.rescale(asValues)
+}
+
 // extend appends the rows of src from index from up to to. It may rescale either.
 func (f *figures) extend(src *figures, from, to int) {
 	if len(f.counts) == 0 {
@@ -253,7 +264,7 @@ func (t *table) show(s *point.Summaries, fields int) {
 			continue
 		}
 		f := &t.fields[field]
-		if f.rescale(asValues); len(f.flows) > 0 {
+		if f.toValues(); len(f.flows) > 0 {
 			f.flows = padded(f.flows, rows)
 		}
 		shown := point.FieldSummaries{Counts: f.counts, Min: valuesOf(f.columns[least]), Max: valuesOf(f.columns[greatest]), Sum: valuesOf(f.columns[sum]), Flows: f.flows}

@@ -223,7 +223,11 @@ func (o *EnergyOracle) Check(a *query.Answer) error {
 			last = row
 		}
 	}
-	switch warned := len(a.Remarks()) > 0; {
+	warnings := len(a.Remarks())
+	if a.Figures.LacksOutskirts {
+		warnings--
+	}
+	switch warned := warnings > 0; {
 	case err != nil:
 		return err
 	case len(o.Rows) > 0:
