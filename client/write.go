@@ -41,6 +41,7 @@ const (
 	Conflict     Reason = "conflict"
 	TooOld       Reason = "too_old"
 	Future       Reason = "future"
+	Forbidden    Reason = "forbidden"
 )
 
 // Precision is the unit of the timestamps in line protocol.

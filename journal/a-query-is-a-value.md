@@ -15,7 +15,7 @@ A filter is a list of tests that must all hold. A list of values for each label 
 
 The change was `e01ba4ba`. An independent check gave the same answers as the commit before for 1,800 random reads of every endpoint, and as `4c6f07b7` for 700 reads of a cluster that was half upgraded.
 
-## What SQL still lacks
+## What a plan cannot say
 
 - The change feed takes no tests, so a limit by label cannot apply to it. A limit by prefix can, by the scan.
 - A test looks at an id or a label, never at a value.

@@ -21,7 +21,7 @@ const (
 
 // keysOf has, by command, what it takes beside keysOfAll.
 var keysOf = map[string]string{
-	"node":             keysOfServers + " name roles zone advertise control http clock-offset reserve-memory",
+	"node":             keysOfServers + " name roles zone advertise control http clock-offset reserve-memory access-log",
 	"cold-store":       keysOfServers + " delay",
 	"sql":              "dir listen tls-cert tls-key user max-rows memory connections log-format log-level",
 	"credentials":      "out roles",

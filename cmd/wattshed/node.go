@@ -42,6 +42,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Control, "control", nil, "node-to-node addresses of the control members (required)")
 	flags.DurationVar(&config.ClockOffset, "clock-offset", 0, "shift this process's wall clock, for fault tests")
 	flags.StringVar(&config.Drill, "drill", "", "run copies of a cluster's disks as the drill of this `name`, which changes buckets only under drills/NAME")
+	flags.StringVar(&config.AccessLog, "access-log", "", "add a line of JSON to this `file` for each read, and refuse reads while that fails")
 	reserve := flags.String("reserve-memory", "0", "`size` of the memory that a store allocates at its start for new meters, such as 2GiB")
 	for _, name := range []string{"name", "roles", "listen", "http", "control"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))

@@ -192,6 +192,12 @@ func (r *queryRequest) columns(ctx context.Context, router *client.Client) ([]st
 		return nil, nil
 	}
 	settings, err := clusterSettings(ctx, router)
+	// The schema is all that a limited token may see. Others do without it, since it waits for the labels.
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status == http.StatusForbidden {
+		var schema client.Schema
+		schema, err = router.Schema(ctx)
+		settings.Fields = schema.Fields
+	}
 	if chosen := r.parameters["field"]; r.question == "aggregate" && len(chosen) > 0 {
 		return slices.DeleteFunc(settings.Fields, func(name string) bool { return !slices.Contains(chosen, name) }), err
 	}

@@ -22,6 +22,8 @@ func (c *checker) checkReads() {
 			read.Rows = slices.DeleteFunc(slices.Clone(read.Rows), func(row Row) bool { return row.Fields == [len(Fields)]Summary{} })
 			c.checkTotals(read)
 			c.checkLabels(read)
+		case Own:
+			c.checkOwn(read)
 		case Energy:
 			c.checkEnergy(read)
 		case Listing:

@@ -33,8 +33,8 @@ func (c *Clients) Relabel(random *rand.Rand) {
 	c.note(func(h *History) { h.Labellings[index] = l })
 }
 
-// checkLabels requires all rows to have the labels of one import, which no later one is known to have replaced.
-func (c *checker) checkLabels(read Read) {
+// inForce returns the imports that a read may have met, which no later one is known to have replaced.
+func (c *checker) inForce(read Read) []Labelling {
 	possible := []Labelling{{Done: true}}
 	for _, l := range c.Labellings {
 		if l.Done && l.End < read.Start {
@@ -45,6 +45,26 @@ func (c *checker) checkLabels(read Read) {
 			possible = append(possible, l)
 		}
 	}
+	return possible
+}
+
+// checkOwn requires a limited reader to get all the points of its own time and no other, or nothing if its import has been replaced.
+func (c *checker) checkOwn(read Read) {
+	limit, possible := read.Asked.Limit, c.inForce(read)
+	isLimit := func(l Labelling) bool { return l.After == limit.After }
+	switch mayHold := slices.ContainsFunc(possible, isLimit); {
+	case slices.ContainsFunc(read.Rows, func(row Row) bool { return !mayHold || row.Time < limit.At }):
+		c.fail("changed: the reader of %+v got a row that is not its own, by any of %+v in %v", limit, possible, read)
+	case len(read.Rows) > 0 || mayHold && len(possible) == 1:
+		c.Seen["edits: rows of a limited reader"] += len(read.Rows)
+		read.From = min(max(read.From, limit.At), read.To)
+		c.checkPoints(read)
+	}
+}
+
+// checkLabels requires all rows to have the labels of one import that may be in force.
+func (c *checker) checkLabels(read Read) {
+	possible := c.inForce(read)
 	if !slices.ContainsFunc(possible, func(l Labelling) bool {
 		return !slices.ContainsFunc(read.Rows, func(row Row) bool {
 			return row.Time < l.At && row.Label != l.Before || row.Time >= l.At && row.Label != l.After

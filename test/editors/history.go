@@ -100,6 +100,8 @@ const (
 	Latest Call = "latest"
 	// ByLabel is Totals for each bucket and value of Label.
 	ByLabel Call = "totals by label"
+	// Own is Readings by a reader that is limited to the value which some import gave the meters from its time on.
+	Own Call = "readings of a limited reader"
 	// Energy asks for each meter's energy in each bucket, with a hold of one bucket.
 	Energy Call = "energy"
 	// Listing asks which meters have points.
@@ -118,6 +120,8 @@ type Question struct {
 	Span
 	Step  time.Duration
 	Field int `json:",omitempty"`
+	// Limit is the import whose After goes with Own.
+	Limit Labelling `json:",omitzero"`
 }
 
 // Answer is a whole answer, with the range that it states. It may have rows of other clients' meters.

@@ -20,6 +20,16 @@ func (c *Clients) ReadSomething(random *rand.Rand, calls ...Call) {
 		q.Meters, q.Step = c.meters, pick[time.Duration](random, 1, 2, 12, 3600)*c.ColdBucket
 	case ByLabel:
 		q.Meters = c.meters
+	case Own:
+		// The import before the last must show nothing once the last has returned.
+		c.note(func(h *History) {
+			if n := len(h.Labellings); n > 0 {
+				q.Limit = h.Labellings[max(0, n-1-random.IntN(3)/2)]
+			}
+		})
+		if q.Limit.After == "" {
+			return
+		}
 	case Export, Energy:
 		q.From, q.To, q.Field = c.bucketOf(q.From), c.bucketOf(q.To)+bucket, random.IntN(len(Fields))
 	case PromQL:

@@ -240,3 +240,26 @@ func TestStockClientsFindTheTablesAndReadThem(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryTableShowsALimitedTokenOnlyItsOwn(t *testing.T) {
+	r := newRig(t, true)
+	must(t, r.admin.Call(t.Context(), http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": map[string]string{"load": "power"}}, nil))
+	// Meter b was on F1 for an hour, in which it read 5.
+	hour := r.start.Add(-3 * time.Hour).Truncate(time.Hour)
+	r.write(t, fmt.Appendf(nil, "r,meter=b load=5 %d\nr,meter=b load=70 %d\n", hour.Unix(), hour.Unix()-3600))
+	r.label(t, fmt.Sprintf("meter,from,feeder\nb,%s,F1\nb,%s,F2\n", hour.Format(time.RFC3339), hour.Add(time.Hour).Format(time.RFC3339)))
+	byLabel := r.connect(t, r.token(t, "label", map[string]any{"scope": "read", "labels": []string{"feeder:F1"}}))
+	byPrefix := r.connect(t, r.token(t, "prefix", map[string]any{"scope": "read", "prefix": "a"}))
+	for sql, want := range map[string][2]string{
+		"SELECT meter, load FROM readings ORDER BY 1, 2":                                                                          {"a,1 a,2 a,3 b,5", "a,1 a,2 a,3"},
+		"SELECT count(*), max(load) FROM readings":                                                                                {"4,5", "3,3"},
+		"SELECT count(*) FROM readings WHERE feeder = 'F2'":                                                                       {"0", "0"},
+		"SELECT meter, sum(load_sum) FROM summaries GROUP BY 1 ORDER BY 1":                                                        {"a,6 b,5", "a,6"},
+		"SELECT meter, load FROM latest":                                                                                          {"a,3", "a,3"},
+		"SELECT meter, feeder FROM labels WHERE feeder IS NOT NULL ORDER BY 1":                                                    {"a,F1 b,F1", "a,F1"},
+		"SELECT sum(value) FROM energy WHERE meter = 'b' AND field = 'load' AND time > now() - interval '1 day' AND time < now()": {"1.25", ""},
+	} {
+		byLabel.expect(sql, want[0])
+		byPrefix.expect(sql, want[1])
+	}
+}

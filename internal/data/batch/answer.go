@@ -44,6 +44,6 @@ func ReadAnswer(data []byte) (Answer, bool) {
 	r := varint.Reader{Rest: data}
 	a := Answer{Points: int(r.Uint()), Credit: int(r.Uint()), Pace: int(r.Uint())}
 	a.Outcomes = r.Rest
-	whole := len(a.Outcomes) == 0 || len(a.Outcomes) == a.Points && slices.Max(a.Outcomes) < point.Outcomes
+	whole := len(a.Outcomes) == 0 || len(a.Outcomes) == a.Points && point.Outcome(slices.Max(a.Outcomes)) < point.Forbidden
 	return a, whole && !r.Bad && a.Credit > 0
 }

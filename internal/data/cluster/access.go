@@ -7,6 +7,7 @@ import (
 
 // Token is a client's credential. Only the hash of its secret is kept.
 type Token struct {
+	// From FormatAccess on, Scope may also spell a limit. See auth.Rights.
 	Name, Scope string
 	Hash        [32]byte
 	Created     int64 `json:",omitempty"`

@@ -45,6 +45,9 @@ type EditRequest struct {
 	Restores uint64 `json:"restores,omitempty"`
 }
 
+// ConcernsErasure reports whether the edit is a delete, or may undo one. Only an admin may ask for that.
+func (r *EditRequest) ConcernsErasure() bool { return r.Kind == EditDelete || r.Restores != 0 }
+
 // Edit is the record of an import, a replace or a delete. Its Meters are sorted and distinct.
 type Edit struct {
 	EditRequest

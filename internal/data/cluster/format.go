@@ -48,6 +48,8 @@ const (
 	FormatPlans Format = 5
 	// FormatNoRoom has the error code of a store that can stage no more.
 	FormatNoRoom Format = 5
+	// FormatAccess has tokens with a limit, and the scope edit.
+	FormatAccess Format = 5
 	// FormatRelays has the frames in which relays carry whole calls.
 	FormatRelays Format = 5
 )

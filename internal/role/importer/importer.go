@@ -34,6 +34,7 @@ type Service struct {
 	*shared
 	token      string
 	assurances Assurances
+	prefix     string
 }
 
 // shared is what the Services of one node have in common.
@@ -55,7 +56,12 @@ func New(agent *member.Agent) *Service {
 func (s *Service) As(token string) *Service { return &Service{shared: s.shared, token: token} }
 
 // With returns a Service whose commits pass on some assurances.
-func (s *Service) With(a Assurances) *Service { return &Service{s.shared, s.token, a} }
+func (s *Service) With(a Assurances) *Service { return &Service{s.shared, s.token, a, s.prefix} }
+
+// Within returns a Service that refuses the points of the meters whose ids lack a prefix.
+func (s *Service) Within(prefix string) *Service {
+	return &Service{s.shared, s.token, s.assurances, prefix}
+}
 
 func (s *Service) edits() *edits.Service { return edits.New(s.agent).As(s.token) }
 

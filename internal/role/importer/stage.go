@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -71,7 +72,7 @@ func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
 	if err != nil || seen.points == 0 {
 		return Staged{}, err
 	}
-	d := &dealer{edit: edit, open: map[timeline.GroupID]*call{}}
+	d := &dealer{edit: edit, prefix: []byte(s.prefix), open: map[timeline.GroupID]*call{}}
 	if err := s.chooseView(d, &seen); err != nil {
 		return Staged{}, err
 	}
@@ -174,6 +175,7 @@ func (s *Service) chooseView(d *dealer, seen *contents) error {
 // A dealer sorts one request's points into calls.
 type dealer struct {
 	edit       *cluster.Edit
+	prefix     []byte
 	view       *cluster.View
 	futureFrom int64
 	bucket     int64
@@ -235,6 +237,8 @@ type fate struct {
 
 func (d *dealer) fateOf(meter []byte, time int64) fate {
 	switch {
+	case !bytes.HasPrefix(meter, d.prefix):
+		return fate{last: math.MaxInt64, reason: point.Forbidden, cause: router.OutsidePrefix}
 	case time < d.sel.From:
 		return fate{last: d.sel.From - 1, reason: point.TooOld, cause: cold.ExpiredCause}
 	case time >= d.futureFrom:

@@ -2,9 +2,11 @@ package labelling
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -54,6 +56,8 @@ type question struct {
 	NumberOnly bool `json:",omitempty"`
 	// Exchanges asks for those in the place of the labels.
 	Exchanges bool `json:",omitempty"`
+	// Own leaves out the meters that never pass all of these lists of values.
+	Own []plan.Test `json:",omitempty"`
 }
 
 // NextVersion returns the number of the version that the next import will make.
@@ -135,16 +139,24 @@ func (s *Service) fill(listing *Listing, asked question) error {
 	if err != nil {
 		return err
 	}
-	scan := labels.Scan{Labels: file.Places()}
+	own, possible := matchOf(asked.Own, file.Names)
+	if listing.Layout = file.Layout; !possible {
+		return nil
+	}
+	scan := labels.Scan{Labels: file.Places(), Hint: own}
 	for _, k := range asked.Keys {
 		scan.Keys = append(scan.Keys, point.KeyRange{Start: string(k.Start), End: string(k.End)})
 	}
 	// Scattered meters cost a read each.
 	meters, due := file.Scan(scan), sched.After(s.rt, commitWait)
-	for listing.Layout = file.Layout; meters.Next(); asked.Limit-- {
+	for meters.Next() {
+		if !slices.ContainsFunc(meters.Rows, func(row labels.Row) bool { return own.Has(&row) }) {
+			continue
+		}
 		if listing.More = asked.Limit <= 0 || len(listing.Rows) >= listedRows || len(listing.Rows) > 0 && due.Left() <= 0; listing.More {
 			break
 		}
+		asked.Limit--
 		for _, row := range meters.Rows {
 			values := make([]string, len(scan.Labels))
 			for i, place := range scan.Labels {

@@ -132,7 +132,7 @@ func (a *Answer) Losses() error {
 		return rpc.Errorf(rpc.Unavailable, "a group was found to lack points while it was being read; ask again")
 	}
 	if lost := a.began.Lost(a.sel); len(lost) > 0 {
-		return &LostError{lost}
+		return &LostError{a.shownLosses(lost)}
 	}
 	return nil
 }

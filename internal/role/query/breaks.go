@@ -32,7 +32,12 @@ func (b *energyBooks) listBreaks(meter []byte, breaks []energy.Break) cursor {
 		out.beginFigures(meter)
 		for out.ends = out.ends[:0]; len(breaks) > 0 && len(out.Times) < column.MaxRows; breaks = breaks[1:] {
 			before, after := breaks[0].Before, breaks[0].After
-			if stay := b.roll.stayAfter(before.Time); stay != nil && stay.From < after.Time {
+			if stay := b.roll.stayAfter(before.Time); stay == nil || stay.From >= after.Time {
+				continue
+			}
+			if shown, err := b.answer.mayShow(meter, b.roll, before.Time, after.Time); err != nil {
+				return nil, err
+			} else if shown {
 				out.appendFigures(before.Time, before.Value, after.Value)
 				out.ends = append(out.ends, after.Time)
 			}

@@ -59,7 +59,7 @@ func (r *Reader) newSurvey(q *plan.Plan, p program, deadline sched.Deadline) (*s
 			s.labels = current.Version
 		}
 	}
-	if err := cmp.Or(s.addTests(q.Tests), s.groupBy(p.group.By)); err != nil {
+	if err := cmp.Or(s.confineTo(q.Access), s.addTests(q.Tests), s.groupBy(p.group.By)); err != nil {
 		return nil, err
 	}
 	if s.isExtended() && view.Format < cluster.FormatPlans {

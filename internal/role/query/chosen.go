@@ -159,7 +159,7 @@ func (s surveySource) ColdSummaries(sel point.Selector) point.Cursor[point.Summa
 		sel.Flows, sel.Steps = true, s.stepOrRest
 	case s.survey.report == reportOfEnergy:
 		sel.Flows, sel.Steps = true, nil
-	case sel.Steps == nil || s.survey.moment.isFixed() || s.survey.labels.Object == "":
+	case sel.Steps == nil || s.survey.moment.isFixed() && !s.survey.clipsStays() || s.survey.labels.Object == "":
 	case !s.listed || len(s.cuts) > maxCuts:
 		sel.Steps = nil
 	case len(s.cuts) > 0:
@@ -177,6 +177,9 @@ func (s surveySource) ColdFiles(sel point.Selector) string {
 func (p *pager) chosen(source cursor) cursor {
 	if p.req.survey == nil || p.req.survey.unheard {
 		return source
+	}
+	if p.req.op == opNewest && p.req.survey.clipsStays() {
+		return p.ownNewest(newest(source))
 	}
 	roll, err := p.openRoll()
 	in, out := lookahead{source: source, err: err}, new(Rows)
@@ -247,6 +250,13 @@ func (p *pager) withUnheard(source cursor) cursor {
 					in.err = p.pause()
 				}
 				roll.Next()
+			}
+			if chosen && row != never && p.req.survey.clipsStays() {
+				own, err := p.newestWithin(roll, row)
+				if err != nil {
+					return nil, err
+				}
+				row, never.Meter = cmp.Or(own, never), row.Meter
 			}
 			if chosen {
 				p.labelled = roll.labelled

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -19,9 +20,10 @@ type program struct {
 	survey *survey
 }
 
-// Run opens the answer to a plan. An error with the code rpc.Invalid blames the plan.
+// Run opens the answer to a plan, as far as the context's Access allows. An error with the code rpc.Invalid blames the plan.
 func (r *Reader) Run(ctx context.Context, p plan.Plan) (*Answer, error) {
-	if err := checkShape(&p, len(r.View().Settings.Fields)); err != nil {
+	p, err := confine(ctx, p)
+	if err = cmp.Or(err, checkShape(&p, len(r.View().Settings.Fields))); err != nil {
 		return nil, err
 	}
 	dropsNoRow := len(p.Tests) == 0 && p.Keep == nil && p.Order == nil
@@ -118,6 +120,9 @@ func (r *Reader) summary(ctx context.Context, p plan.Plan) (*Answer, error) {
 	switch {
 	case p.ByMeter:
 	case len(p.By)+len(p.Tests) > 0:
+		if p.Lag != 0 || p.Step > 0 && p.Origin%int64(p.Step) != 0 {
+			return nil, rpc.Errorf(rpc.Invalid, "the query cannot be run: a sum over tested meters has steps that count from the epoch")
+		}
 		how.survey = &survey{report: reportOfSums}
 	case len(p.Meters) != 1:
 		how.op = opSumOverall

@@ -77,7 +77,7 @@ func (a *Answer) dependOn(other *Answer) {
 }
 
 // Doubts returns where the answer may be short or wrong although it is whole. Later rows may add to them.
-func (a *Answer) Doubts() []cluster.Doubt { return a.doubts }
+func (a *Answer) Doubts() []cluster.Doubt { return a.shownDoubts() }
 
 // Warn gives the answer's reader a sentence, through whichever interface it is read. A streamed table that has sent its headers
 // breaks off at a new one, so give it before the first row where that can be done.
@@ -91,7 +91,7 @@ func (a *Answer) Warn(sentence string) {
 func (a *Answer) Remarks() []string { return a.remarks }
 
 // Warnings returns the Remarks, and a sentence for each kind among the Doubts.
-func (a *Answer) Warnings() []string { return slices.Concat(a.remarks, DoubtWarnings(a.doubts)) }
+func (a *Answer) Warnings() []string { return slices.Concat(a.remarks, DoubtWarnings(a.Doubts())) }
 
 var doubtSentences = [cluster.DoubtKinds]string{
 	cluster.Unverified: "unverified: acknowledged points may be missing, which the cluster cannot check while some nodes are away; see `wattshed status`",

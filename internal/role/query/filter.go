@@ -52,7 +52,8 @@ func (t *textTest) passes(text []byte) (passes bool) {
 }
 
 func (s *survey) testsPlace(place int) bool {
-	return slices.ContainsFunc(s.tests, func(t textTest) bool { return t.place == place })
+	isOfPlace := func(t textTest) bool { return t.place == place }
+	return slices.ContainsFunc(s.tests, isOfPlace) || slices.ContainsFunc(s.own, isOfPlace)
 }
 
 func (s *survey) testsIDs() bool { return s != nil && (s.contains != "" || s.testsPlace(placeOfID)) }

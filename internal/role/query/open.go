@@ -186,6 +186,7 @@ func (a *Answer) start(req request, q plan.Plan) ([]*stream, error) {
 		a.steps.lag = 0
 	}
 	if a.fitSurvey(&req); q.NoMeters {
+		a.began = a.reader.View()
 		return nil, nil
 	}
 	view, err := a.reader.agent.Covering(req.sel, min(coveringTimeout, a.deadline.Left()))

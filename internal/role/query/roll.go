@@ -133,6 +133,10 @@ func (r *roll) call(meter []byte, history []labels.Row) bool {
 	if r.stays, r.keys = r.stays[:0], r.keys[:0]; !s.choosesID(meter) {
 		return false
 	}
+	isSteady := len(history) == 1 && history[0].From <= s.span.From // as nearly every meter is
+	if !isSteady && s.clipsStays() {
+		return r.callOwn(history)
+	}
 	if s.moment.isFixed() {
 		row := rowAt(history, s.at)
 		r.labelled = !row.Blank
@@ -144,7 +148,7 @@ func (r *roll) call(meter []byte, history []labels.Row) bool {
 		}
 		return r.settle()
 	}
-	if len(history) == 1 && history[0].From <= s.span.From { // as for nearly every meter
+	if isSteady {
 		r.addStay(&history[0], s.span.From, s.span.To)
 		return r.settle()
 	}
@@ -182,7 +186,7 @@ func (r *roll) addStay(row *labels.Row, from, to int64) {
 		return
 	}
 	passes := r.passesAll || r.survey.choosesLabels(row)
-	if !passes && r.survey.moment != throughout {
+	if !passes && (r.survey.moment != throughout || !r.survey.owns(row)) {
 		return
 	}
 	start := len(r.keys)

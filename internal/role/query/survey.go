@@ -45,7 +45,9 @@ type choice struct {
 	// contains is a text that the ids must have, and tests are those that neither it nor match can hold.
 	contains string
 	tests    []textTest
-	moment   moment
+	// own are the tests of a limited reader's own time. Those above include them.
+	own    []textTest
+	moment moment
 	// at is the end of the range, or the present if that is earlier.
 	at int64
 }
@@ -61,9 +63,11 @@ const (
 	upToEnd moment = 3
 	// throughout gives each row its own labels, and chooses all the rows of a meter that passes at any time.
 	throughout moment = 4
+	// atOwnEnd is like atEnd, but takes the last labels up to then that pass the tests in own.
+	atOwnEnd moment = 5
 )
 
-func (m moment) isFixed() bool { return m == atEnd || m == upToEnd }
+func (m moment) isFixed() bool { return m == atEnd || m == upToEnd || m == atOwnEnd }
 
 // metering is the part of a survey that a report of energy has.
 type metering struct {
@@ -128,7 +132,7 @@ func (s *survey) servesEnergy() bool { return s != nil && (s.outskirts != nil ||
 
 // keepsMetersWhole reports whether a page must not end within a meter.
 func (s *survey) keepsMetersWhole() bool {
-	return s != nil && (s.unheard || s.report == reportOfEnergy || s.report == reportOfWindows)
+	return s != nil && (s.unheard || s.report == reportOfEnergy || s.report == reportOfWindows || s.clipsStays() && s.moment == atEnd)
 }
 
 // narrows reports whether only meters that have labels are chosen.
@@ -139,7 +143,7 @@ func (s *survey) labelsRows() bool { return len(s.by) > 0 && s.report == noRepor
 
 // isExtended reports whether the survey has anything that only stores of cluster.FormatPlans know.
 func (s *survey) isExtended() bool {
-	return len(s.tests) > 0 || s.moment == throughout || s.labelsRows() || s.windowing != nil
+	return len(s.tests)+len(s.own) > 0 || s.moment == throughout || s.labelsRows() || s.windowing != nil
 }
 
 // forGroup returns the survey to send to one group. all are the partitions that the answer touches, and own the group's
@@ -220,7 +224,7 @@ func (s *survey) append(dst []byte) []byte {
 		dst = appendInts(dst, flag(s.terms.OwnHolds, 1), flag(s.terms.OnlyBreaks, 1), s.read.From, s.read.To)
 	}
 	if s.isExtended() {
-		dst = appendTests(dst, s.tests)
+		dst = appendTests(appendTests(dst, s.tests), s.own)
 	}
 	if s.windowing != nil {
 		dst = s.windowing.append(dst)
@@ -267,7 +271,7 @@ func (p *parser) survey() *survey {
 		s.terms.OwnHolds, s.terms.OnlyBreaks, s.read = p.Int() != 0, p.Int() != 0, point.Span{From: p.Int(), To: p.Int()}
 	}
 	if len(p.Rest) > 0 {
-		s.tests = p.tests()
+		s.tests, s.own = p.tests(), p.tests()
 	}
 	if s.report == reportOfWindows {
 		s.windowing = p.windowing()
@@ -282,6 +286,8 @@ func (r *request) stepsAndSurveyFit() bool {
 	case s == nil:
 		return covered
 	case s.report >= reports || r.op == opSumOverall || r.op == opChanges || s.unheard && r.op != opNewest || len(s.by) > labels.MaxLabels:
+		return false
+	case slices.ContainsFunc(s.own, func(t textTest) bool { return t.place == placeOfID }):
 		return false
 	case s.hourly && s.report != reportOfEnergy:
 		return false

@@ -33,6 +33,8 @@ type network struct {
 	now    int64
 	// longValues is set if some powers are no short decimals. The oracle of sums takes only those.
 	longValues bool
+	// access limits the reader in the checks of reports.
+	access plan.Access
 }
 
 var labelNames = []string{"feeder", "region"}
@@ -120,8 +122,8 @@ func (n *network) choose() (q plan.Plan, by []string) {
 // keyOf returns the key under which a meter counts at a time, and whether the query chooses it then.
 func (n *network) keyOf(q plan.Plan, by []string, meter string, t int64) (key string, chosen bool) {
 	values := append(slices.Clone(querytest.LabelsAt(n.labels, meter, t)), "", "")
-	chosen = q.Touches(point.KeyRange{Start: meter, End: meter + "\x00"})
-	for _, test := range q.Tests {
+	chosen = q.Touches(point.KeyRange{Start: meter, End: meter + "\x00"}) && strings.HasPrefix(meter, n.access.Prefix)
+	for _, test := range slices.Concat(q.Tests, n.access.Labels) {
 		text := meter
 		if test.Label != plan.ID {
 			text = values[slices.Index(labelNames, test.Label)]
@@ -141,6 +143,15 @@ func (n *network) keyOf(q plan.Plan, by []string, meter string, t int64) (key st
 	return key, chosen
 }
 
+// drawPresent sets the clock, and returns where hot time begins.
+func (n *network) drawPresent() (hotFrom int64) {
+	hotFrom = begin + n.rng.Int64N(buckets+1)*bucket
+	n.Current.Settings.HotRetention = time.Duration(5 * bucket)
+	n.Current.Clock.Time = hotFrom + n.rng.Int64N(bucket) + 5*bucket
+	n.now = n.Current.Clock.Now()
+	return hotFrom
+}
+
 // The answers must equal those worked out from the points and the labels alone, whatever the splits, merges and moves, the size of
 // pages, and the moments at which each group goes cold.
 func TestReportsDependOnlyOnThePointsAndTheLabels(t *testing.T) {
@@ -148,10 +159,7 @@ func TestReportsDependOnlyOnThePointsAndTheLabels(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(seed)
-			hotFrom := begin + n.rng.Int64N(buckets+1)*bucket
-			n.Current.Settings.HotRetention = time.Duration(5 * bucket)
-			n.Current.Clock.Time = hotFrom + n.rng.Int64N(bucket) + 5*bucket
-			n.now = n.Current.Clock.Now()
+			hotFrom := n.drawPresent()
 			for _, check := range []func(*testing.T, plan.Plan, []string){n.checkEnergy, n.checkEnergy, n.checkSums, n.checkSilence} {
 				for range 4 {
 					n.driftTiers(n.rng.Uint64(), hotFrom)
@@ -241,7 +249,7 @@ func (n *network) checkEnergy(t *testing.T, q plan.Plan, by []string) {
 	}
 	asked := querytest.EnergyQuery{Plan: q, Field: n.rng.IntN(3), Hold: time.Duration(holds*bucket + n.rng.Int64N(2)*n.rng.Int64N(bucket))}
 	asked.Group = plan.Group{Step: time.Duration(step), By: by, ByMeter: n.rng.IntN(2) == 0}
-	a, err := n.reader.Run(t.Context(), asked.Planned())
+	a, err := n.reader.Run(query.WithAccess(t.Context(), n.access), asked.Planned())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -277,7 +285,7 @@ func (n *network) checkSums(t *testing.T, q plan.Plan, by []string) {
 		querytest.Sort(points)
 		return points
 	}
-	rows, x := whole(t)(n.reader.Run(t.Context(), q.Grouped(g, plan.Summary{})))
+	rows, x := whole(t)(n.reader.Run(query.WithAccess(t.Context(), n.access), q.Grouped(g, plan.Summary{})))
 	if n.longValues {
 		return
 	}
@@ -285,7 +293,7 @@ func (n *network) checkSums(t *testing.T, q plan.Plan, by []string) {
 		slices.SortStableFunc(rows, func(a, b row) int { return strings.Compare(a.meter, b.meter) })
 	}
 	sameRows(t, fmt.Sprint(q, g), rows, aggregateOf(labelled(x, g.ByMeter, by), true, func(t int64) (int64, int64) { return query.StepAt(g, t) }))
-	rows, x = whole(t)(n.reader.Run(t.Context(), q))
+	rows, x = whole(t)(n.reader.Run(query.WithAccess(t.Context(), n.access), q))
 	if err := accountFor(rows, labelled(x, true, nil)); err != nil {
 		t.Fatalf("%+v: %v", q, err)
 	}
@@ -295,10 +303,12 @@ func (n *network) checkSums(t *testing.T, q plan.Plan, by []string) {
 func (n *network) silentMeters(q plan.Plan, a *query.Answer, since int64) (silent map[string]bool, last map[string]int64) {
 	at, silent, last := min(q.To-1, n.now), map[string]bool{}, map[string]int64{}
 	for _, p := range chosen(n.points, q.Scan, a.Extent) {
-		last[p.Meter] = p.Time
+		if n.owns(p) {
+			last[p.Meter] = p.Time
+		}
 	}
 	for _, id := range n.ids {
-		if _, ok := n.keyOf(q, nil, id, at); ok && q.From < q.To && (last[id] > 0 || strings.Join(querytest.LabelsAt(n.labels, id, at), "") != "") {
+		if _, ok := n.keyOf(q, nil, id, at); ok && n.passesWithin(plan.Plan{}, id, a.Extent) && q.From < q.To && (last[id] > 0 || strings.Join(querytest.LabelsAt(n.labels, id, at), "") != "") {
 			silent[id] = last[id] < cmp.Or(a.SilentSince, since)
 		}
 	}
@@ -312,9 +322,9 @@ func (n *network) checkSilence(t *testing.T, q plan.Plan, by []string) {
 	var err error
 	if by == nil {
 		q.Keep = plan.Before{Since: since}
-		a, err = n.reader.Run(t.Context(), q.Reduced(plan.Last{Unheard: true}))
+		a, err = n.reader.Run(query.WithAccess(t.Context(), n.access), q.Reduced(plan.Last{Unheard: true}))
 	} else {
-		a, err = n.reader.Run(t.Context(), q.Grouped(plan.Group{By: by}, plan.Census{Since: since}))
+		a, err = n.reader.Run(query.WithAccess(t.Context(), n.access), q.Grouped(plan.Group{By: by}, plan.Census{Since: since}))
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -333,7 +343,7 @@ func (n *network) checkSilence(t *testing.T, q plan.Plan, by []string) {
 	for id, is := range silent {
 		if key, _ := n.keyOf(q, by, id, min(q.To-1, n.now)); by != nil {
 			want[key] = [2]float64{want[key][0] + 1, want[key][1] + count[is]}
-		} else if is && (last[id] > 0 || q.TestsLabels()) {
+		} else if is && (last[id] > 0 || q.TestsLabels() || n.access.ByLabels()) {
 			want[id] = [2]float64{1, count[last[id] == 0]}
 		}
 	}

@@ -19,7 +19,9 @@ func (r *Reader) voltage(ctx context.Context, q plan.Plan, of plan.Voltage) (*An
 	}
 	q.Skip = plan.Only(of.Field)
 	p := program{op: opSumByMeter, group: plan.Group{Step: voltageWindow, ByMeter: true}}
-	if q.TestsLabels() {
+	if q.Access.ByLabels() {
+		p.survey = &survey{choice: choice{moment: atOwnEnd}}
+	} else if q.TestsLabels() {
 		p.survey = &survey{choice: choice{moment: atEnd}}
 	}
 	a, err := r.open(ctx, q, p)

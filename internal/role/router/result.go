@@ -43,7 +43,8 @@ type failure struct {
 }
 
 var (
-	noAnswer = &failure{point.Unavailable, "the replicas did not answer in time; the point may or may not be stored"}
+	noAnswer      = &failure{point.Unavailable, "the replicas did not answer in time; the point may or may not be stored"}
+	outsidePrefix = &failure{point.Forbidden, OutsidePrefix}
 
 	// groupFailures explains each outcome that a group can give a point.
 	groupFailures = [point.Outcomes]*failure{
@@ -56,6 +57,9 @@ var (
 		point.Overloaded:   {point.Overloaded, "the replicas have more to do than they can"},
 	}
 )
+
+// OutsidePrefix is why a line is forbidden.
+const OutsidePrefix = "the meter's id lacks the prefix to which the token is limited"
 
 // Miscounted is the Detail of a request that a fault in the router has left with lines that have no outcome.
 const Miscounted = "this router lost count of the lines, which may or may not be stored; please report this"

@@ -15,6 +15,8 @@ type Write struct {
 	Lines  []byte
 	Unit   time.Duration
 	Packed bool
+	// Prefix is what each meter's id must begin with. Other lines are forbidden.
+	Prefix string
 	// Memory is what the body takes now, in bytes. Cost is about how long it takes to read, in bytes of lines that take as long.
 	Memory, Cost int64
 	Sender       *Sender

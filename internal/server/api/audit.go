@@ -25,11 +25,11 @@ func callerOf(r *http.Request) auth.Caller {
 	return caller
 }
 
-// Audited logs each request that only an admin may make and that can change something.
+// Audited logs each request that only an admin or an editor may make and that can change something.
 func Audited(routes []Route, log *slog.Logger) []Route {
 	for i, route := range routes {
 		// An edit is logged when it begins. Its further requests are many, and no delete could take their readings out of a log.
-		if route.Scope != auth.Admin || strings.HasPrefix(route.Pattern, http.MethodGet) || strings.Contains(route.Pattern, "/v1/edits/{edit}/") {
+		if !route.changes() || strings.HasPrefix(route.Pattern, http.MethodGet) || strings.Contains(route.Pattern, "/v1/edits/{edit}/") {
 			continue
 		}
 		routes[i].Handler = func(w http.ResponseWriter, r *http.Request) {

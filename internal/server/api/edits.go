@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/edits"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
@@ -49,23 +51,28 @@ func EditRoutes(service *edits.Service) []Route {
 		if err != nil {
 			return nil, err
 		}
+		if request.ConcernsErasure() && callerOf(r).Scope() == auth.Edit {
+			return nil, rpc.Errorf(rpc.Denied, "only an admin token may delete readings, or restore erased ones; `import --replace --keep-erased` leaves those out")
+		}
 		if body.Kind == cluster.EditDelete && body.RequestID == "" && !hasTicket(r) {
 			return nil, fmt.Errorf("%w, or give the delete a request_id", errNoTicket)
 		}
 		number, err := service.As(callerOf(r).Token).For(senderOf(r)).Begin(request)
 		return map[string]uint64{"edit": number}, err
 	}
-	list := func(*http.Request) (any, error) {
+	list := func(r *http.Request) (any, error) {
 		records, err := service.List()
-		listed := make([]listedEdit, len(records))
+		listed := []listedEdit{}
 		for i := range records {
-			listed[i] = listEdit(&records[i])
+			if edit, shown := listEdit(&records[i]).seenBy(r); shown {
+				listed = append(listed, edit)
+			}
 		}
 		return map[string][]listedEdit{"edits": listed}, err
 	}
 	return append(disputeRoutes(service),
-		Route{"POST /v1/edits", auth.Admin, answerJSON(http.StatusOK, begin)},
-		Route{"GET /v1/edits", auth.Admin, answerJSON(http.StatusOK, list)},
+		Route{"POST /v1/edits", auth.Edit, answerJSON(http.StatusOK, begin)},
+		Route{"GET /v1/edits", auth.Edit, answerJSON(http.StatusOK, list)},
 	)
 }
 
@@ -96,4 +103,13 @@ func listEdit(e *cluster.Edit) listedEdit {
 		listed.Meters, listed.From, listed.To = e.Meters, instant(e.From), instant(e.To)
 	}
 	return listed
+}
+
+// seenBy returns what a request's token may see of the edit. One with a prefix sees its own edits, and which of its meters are erased.
+func (e listedEdit) seenBy(r *http.Request) (_ listedEdit, shown bool) {
+	if !accessOf(r).IsLimited() || e.Token == callerOf(r).Name && e.Kind != cluster.EditDelete {
+		return e, true
+	}
+	own := slices.DeleteFunc(slices.Clone(e.Meters), func(meter string) bool { return checkOwn(r, meter) != nil })
+	return listedEdit{Edit: e.Edit, Kind: e.Kind, Time: e.Time, Meters: own, From: e.From, To: e.To, State: e.State}, len(own) > 0
 }

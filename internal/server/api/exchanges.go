@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
@@ -32,7 +33,7 @@ func beginExchanges(agent *member.Agent, token string, names []string, p precisi
 		return nil, err
 	}
 	var row labels.Exchange
-	job, settings := &tableImport{Import: labelling.NewExchangeImport(agent, rand.Uint64(), token)}, &agent.View().Settings
+	job, settings := &tableImport{Import: labelling.NewExchangeImport(agent, rand.Uint64(), token), meter: h.Meter}, &agent.View().Settings
 	job.add = func() error { return job.AddExchange(row) }
 	job.read = func(cells []string) (err error) {
 		if row, err = labels.ParseExchange(cells[h.Meter], cells[h.Field], cells[h.Final], cells[h.Initial]); err != nil {
@@ -70,7 +71,7 @@ func listExchanges(agent *member.Agent, f *readForm) (any, error) {
 	if f.err != nil {
 		return nil, f.err
 	}
-	listing, err := labelling.ListExchanges(agent, sel, limit)
+	listing, err := labelling.ListOwnExchanges(agent, query.AccessOf(f.ctx), sel, limit)
 	answer := struct {
 		Rows     []exchangeRow `json:"rows"`
 		Version  uint64        `json:"version"`

@@ -66,7 +66,10 @@ func guarded(guard *auth.Guard, route Route) http.HandlerFunc {
 			refusal = &auth.Refusal{Status: http.StatusLengthRequired, Message: lengthRequired}
 		}
 		if refusal == nil {
-			if route.Scope == auth.Read || route.Scope == auth.Admin {
+			r, refusal = confined(r, route.Pattern, caller)
+		}
+		if refusal == nil {
+			if route.Scope == auth.Read || route.changes() {
 				r = withCaller(r, caller)
 			}
 			route.Handler(w, r)

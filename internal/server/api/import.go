@@ -34,9 +34,9 @@ type imports struct {
 func ImportRoutes(service *importer.Service) []Route {
 	i := imports{service, make(chan struct{}, stagesAtOnce)}
 	return []Route{
-		{pointsPattern, auth.Admin, answerLargeJSON(http.StatusOK, intake.MaxBody, i.points)},
-		{"POST /v1/edits/{edit}/commit", auth.Admin, answerJSON(http.StatusOK, i.commit)},
-		{"POST /v1/edits/{edit}/prepare", auth.Admin, answerJSON(http.StatusOK, i.prepare)},
+		{pointsPattern, auth.Edit, answerLargeJSON(http.StatusOK, intake.MaxBody, i.points)},
+		{"POST /v1/edits/{edit}/commit", auth.Edit, answerJSON(http.StatusOK, i.commit)},
+		{"POST /v1/edits/{edit}/prepare", auth.Edit, answerJSON(http.StatusOK, i.prepare)},
 	}
 }
 
@@ -103,7 +103,7 @@ func (i imports) points(r *http.Request) (any, error) {
 		body, fault = intake.ReadWhole(r.Body, format.Encoding)
 	}
 	var staged importer.Staged
-	service, compact := i.service.As(callerOf(r).Token), r.Header.Get("Content-Type") == strip.MediaType
+	service, compact := i.service.As(callerOf(r).Token).Within(accessOf(r).Prefix), r.Header.Get("Content-Type") == strip.MediaType
 	switch {
 	case fault != nil:
 		return withStatus{fault.Status, newErrorBody(fault.Status, fault.Message+"; nothing was stored")}, nil

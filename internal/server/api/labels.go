@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
@@ -32,12 +33,12 @@ func LabelRoutes(agent *member.Agent) []Route {
 			if _, err := formed(agent.View()); err != nil {
 				return nil, err
 			}
-			return list(agent, &readForm{values: r.URL.Query()})
+			return list(agent, &readForm{ctx: r.Context(), values: r.URL.Query()})
 		}))
 	}
 	return []Route{
-		{"POST /v1/labels", auth.Admin, labelsTable.serve(agent, turns)}, {"GET /v1/labels", auth.Read, lister(listLabels)},
-		{"POST /v1/exchanges", auth.Admin, exchangesTable.serve(agent, turns)}, {"GET /v1/exchanges", auth.Read, lister(listExchanges)},
+		{"POST /v1/labels", auth.Edit, labelsTable.serve(agent, turns)}, {"GET /v1/labels", auth.Read, lister(listLabels)},
+		{"POST /v1/exchanges", auth.Edit, exchangesTable.serve(agent, turns)}, {"GET /v1/exchanges", auth.Read, lister(listExchanges)},
 	}
 }
 
@@ -50,7 +51,7 @@ func beginLabels(agent *member.Agent, token string, names []string, p precision)
 	}
 	var row []string
 	var from int64
-	job := &tableImport{Import: labelling.NewImport(agent, rand.Uint64(), token, &header)}
+	job := &tableImport{Import: labelling.NewImport(agent, rand.Uint64(), token, &header), meter: header.Meter}
 	job.add = func() error { return job.Add(row, from) }
 	job.read = func(cells []string) error {
 		err := header.Check(cells)
@@ -87,7 +88,7 @@ func listLabels(agent *member.Agent, f *readForm) (any, error) {
 	if f.err != nil {
 		return nil, f.err
 	}
-	listing, err := labelling.List(agent, sel, limit)
+	listing, err := labelling.ListOwn(agent, query.AccessOf(f.ctx), sel, limit)
 	answer := struct {
 		Rows     []labelRow `json:"rows"`
 		Names    []string   `json:"names"`

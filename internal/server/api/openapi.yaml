@@ -5,7 +5,7 @@ info:
   description: >
     The HTTP interface of a Wattshed node. Operations tagged `router` or `store` need that role, and
     every node serves the others. On a cluster with credentials, `x-scope` is the scope that an
-    operation's token must have. Every range is half-open. A GET of a read also takes its parameters
+    operation's token must have. A token with a prefix or labels is refused with a 403 wherever that limit cannot be kept. Every range is half-open. A GET of a read also takes its parameters
     as a POST form. An operation under /v1 answers 400 to a parameter or JSON key that it does not take, and
     to two values where it uses one. Each accepts `precision`, which affects only those that list it, and the
     credentials `u` and `p`.
@@ -219,7 +219,7 @@ paths:
         default: *error
     post:
       summary: Import labels. Either all the rows take effect, or none does
-      x-scope: admin
+      x-scope: edit
       parameters: [*precision, {name: replace, in: query, description: Drop all present labels, schema: {type: boolean, default: false}}]
       requestBody:
         content: {text/csv: {schema: {type: string}, example: "meter,from,feeder\na,,F1\n"}}
@@ -253,7 +253,7 @@ paths:
         default: *error
     post:
       summary: Import exchanges. Either all the rows take effect, or none does. A row with neither number withdraws one
-      x-scope: admin
+      x-scope: edit
       parameters: [*precision, {name: replace, in: query, description: Drop all present exchanges, schema: {type: boolean, default: false}}]
       requestBody:
         content: {text/csv: {schema: {type: string}, example: "meter,field,at,final,initial\na,kwh,2027-01-05T10:02:10Z,8005,118\n"}}
@@ -358,7 +358,7 @@ paths:
     post:
       tags: [router]
       summary: Deal the time before the oldest point over the groups, by a sample of the ids that an import will bring
-      x-scope: admin
+      x-scope: edit
       requestBody: {required: true, content: {application/json: {schema: {type: object, additionalProperties: false, properties: {meters: {type: array, items: {type: string}}, measurement: {type: string, description: "That of an import of strips. It becomes the cluster's if there is none yet"}}}, example: {meters: [a]}}}}
       responses: *object
   /v1/edits/{edit}/points:
@@ -366,7 +366,7 @@ paths:
     post:
       tags: [router]
       summary: Store the hot points of an import or a replace, and stage its cold ones
-      x-scope: admin
+      x-scope: edit
       requestBody: *lines
       responses:
         "200": &imported {description: What has become of the points, content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}}
@@ -377,7 +377,7 @@ paths:
     post:
       tags: [router]
       summary: "Make a piece's staged points durable. Repeat it until `done`, and send the piece again after a 409 with `resend`"
-      x-scope: admin
+      x-scope: edit
       requestBody:
         required: true
         content:
@@ -581,13 +581,13 @@ paths:
   /v1/edits:
     get:
       summary: The record of imports, replaces and deletes, oldest first
-      x-scope: admin
+      x-scope: edit
       responses:
         "200": {description: The edits, content: {application/json: {schema: {$ref: "#/components/schemas/Edits"}}}}
         default: *error
     post:
-      summary: Begin an import or a replace, or make a delete, which returns once its points are hidden. The same request_id gets the same edit
-      x-scope: admin
+      summary: Begin an import or a replace, or with an admin token make a delete, which returns once its points are hidden. The same request_id gets the same edit
+      x-scope: edit
       requestBody:
         content:
           application/json:
@@ -675,7 +675,7 @@ paths:
         or of one round of a backup or an export.
         That request then takes effect at most once. It is a 412, and does nothing, if a later change has overtaken it.
         A request with no ticket is a 428 if its repeat could destroy data, undo a later order or bring back access
-      x-scope: admin
+      x-scope: edit
       parameters:
         - {name: for, in: query, schema: {type: string, default: control, enum: [control, labels]}}
         - {name: renew, in: query, description: A ticket that has got a 412, schema: {type: string}}
@@ -687,7 +687,7 @@ paths:
       summary: The token with which it is asked. Its name is empty on a cluster with no credentials
       x-scope: read
       responses:
-        "200": {description: The token, content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}}
+        "200": {description: The token, content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}, scope: {type: string}, prefix: {type: string}, labels: {type: array, items: {type: string}}}}}}}
         default: *error
   /v1/tokens:
     get:
@@ -808,7 +808,7 @@ components:
       additionalProperties: false
       required: [reason, retryable]
       properties:
-        reason: {type: string, enum: [invalid, conflict, too_old, future, scheme_unsure, unavailable, overloaded]}
+        reason: {type: string, enum: [invalid, conflict, too_old, future, forbidden, scheme_unsure, unavailable, overloaded]}
         retryable: &flag {type: boolean}
         lines: {type: array, items: &integer {type: integer}, description: "Counted from 1. Without it, the whole batch"}
         detail: *text
@@ -1104,7 +1104,9 @@ components:
       additionalProperties: false
       required: [scope, sha256]
       properties:
-        scope: &scope {type: string, enum: [write, read, monitor, admin]}
+        scope: &scope {type: string, enum: [write, read, edit, monitor, admin]}
+        prefix: {type: string, description: "Limits a read, write or edit token to the meters whose ids begin so"}
+        labels: &limit_labels {type: array, description: "NAME:VALUE. Limits a read token to the time in which meters have these labels", items: {type: string}}
         sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
         expires: {type: string, format: date-time}
     Edits:
@@ -1133,4 +1135,4 @@ components:
       type: object
       required: [tokens]
       properties:
-        tokens: {type: array, items: {type: object, additionalProperties: false, properties: {name: *text, scope: *scope, created: *text, expires: *text}}}
+        tokens: {type: array, items: {type: object, additionalProperties: false, properties: {name: *text, scope: *scope, prefix: *text, labels: *limit_labels, created: *text, expires: *text}}}

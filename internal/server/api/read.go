@@ -61,6 +61,9 @@ func (f *readForm) open(reader *query.Reader, ask question) (*query.Answer, erro
 	if f.checkColumns(&p); f.err != nil {
 		return nil, f.err
 	}
+	if f.explain && query.AccessOf(f.ctx).IsLimited() {
+		return nil, rpc.Errorf(rpc.Denied, "explain counts the rows of all meters, and the token is limited to some")
+	}
 	answer, err := reader.Run(f.ctx, p)
 	if err != nil {
 		return nil, err

@@ -54,6 +54,9 @@ func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), h
 		if held > 0 {
 			defer g.memory.Give(admit.Nobody, held)
 		}
+		if err == nil {
+			err = logForm(r)
+		}
 		if err == nil && isStrict {
 			err = known.check(r.Form)
 		}

@@ -10,18 +10,25 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
-// chosenLabels returns a test for each name in the parameter label, whose values are alternatives.
-func (f *readForm) chosenLabels() (tests []plan.Test) {
+// chosenLabels returns the tests of the parameter label.
+func (f *readForm) chosenLabels() []plan.Test {
 	const mostLabels = 10_000
 	if len(f.values["label"]) > mostLabels {
 		f.fail(fmt.Sprintf("label is given more than the limit of %d times", mostLabels))
 	}
-	var names []string
 	for _, text := range f.values["label"] {
-		name, value, found := strings.Cut(text, ":")
-		if !found || name == "" || len(value) > labels.MaxValueBytes {
+		if name, value, found := strings.Cut(text, ":"); !found || name == "" || len(value) > labels.MaxValueBytes {
 			f.fail(fmt.Sprintf("label=%.80q is not a name, a colon and a value of at most %d bytes, such as feeder:F1", text, labels.MaxValueBytes))
 		}
+	}
+	return labelTests(f.values["label"])
+}
+
+// labelTests returns a test for each name among texts such as feeder:F1. The values of one name are alternatives.
+func labelTests(texts []string) (tests []plan.Test) {
+	var names []string
+	for _, text := range texts {
+		name, value, _ := strings.Cut(text, ":")
 		if i := labels.Index(names, name); i >= 0 {
 			tests[i].Texts = append(tests[i].Texts, value)
 		} else if len(tests) <= labels.MaxLabels { // With more names than that, one of these is refused.

@@ -87,6 +87,8 @@ func promFailure(err error) (status int, kind string) {
 		return http.StatusServiceUnavailable, "timeout"
 	case rpc.CodeOf(err) == rpc.Invalid:
 		return http.StatusBadRequest, "bad_data"
+	case rpc.CodeOf(err) == rpc.Denied:
+		return http.StatusForbidden, "forbidden"
 	}
 	return http.StatusServiceUnavailable, "unavailable"
 }

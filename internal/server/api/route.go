@@ -15,3 +15,6 @@ type Route struct {
 	Scope   auth.Scope
 	Handler http.HandlerFunc
 }
+
+// changes reports whether the route is for those who may change more than a collector does.
+func (r Route) changes() bool { return r.Scope == auth.Edit || r.Scope == auth.Admin }

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -33,6 +34,8 @@ type tableKind struct {
 // tableImport is the import of one table.
 type tableImport struct {
 	*labelling.Import
+	// meter is the column of the ids.
+	meter int
 	// read checks a row, and add then takes it.
 	read func(cells []string) error
 	add  func() error
@@ -87,6 +90,9 @@ func (k tableKind) importTable(agent *member.Agent, r *http.Request, body io.Rea
 	f := &readForm{values: r.URL.Query()}
 	replace := f.choice("replace", "false", "true") == "true"
 	f.precision, _ = parsePrecision(f.text("precision")) // The route has checked it.
+	if replace && accessOf(r).IsLimited() {
+		return result, rpc.Errorf(rpc.Denied, "replace drops the %s of all meters, and the token is limited to some", k.name)
+	}
 	if r.Header.Get("Content-Encoding") == "gzip" {
 		body, err = gzip.NewReader(body)
 	}
@@ -109,10 +115,13 @@ func (k tableKind) importTable(agent *member.Agent, r *http.Request, body io.Rea
 	if job.DeclaresFacts() {
 		err = needFacts(agent)
 	}
+	read := func(cells []string) error { return cmp.Or(job.read(cells), checkOwn(r, cells[job.meter])) }
 	for err == nil {
-		switch fault := table.next(job.read); {
+		switch fault := table.next(read); {
 		case errors.Is(fault, io.EOF):
 			return commitLabels(agent, senderOf(r), job.Import, replace)
+		case rpc.CodeOf(fault) == rpc.Denied:
+			err = rpc.Errorf(rpc.Denied, "the %s were not imported: %v", k.name, fault)
 		case fault != nil:
 			err = rpc.Errorf(rpc.Invalid, "the %s were not imported: %v", k.name, fault)
 		default:
@@ -166,7 +175,7 @@ func (t *plainTable) next(use func(cells []string) error) error {
 // tablePage returns the meters that a page of a table begins with, and the most that it may have.
 func (f *readForm) tablePage() (sel point.Selector, limit int) {
 	f.precision, _ = parsePrecision(f.text("precision")) // The route has checked it.
-	p := f.chosen(0, 0)
+	p := f.chosen(0, 0).Confined(query.AccessOf(f.ctx))
 	if after := f.text("after"); after != "" {
 		p = p.Within(point.KeyRange{Start: after + "\x00"})
 	}

@@ -24,7 +24,7 @@ const ticketHeader = "Wattshed-Ticket"
 
 // TicketRoutes give out the tickets that keep an admin's request from taking effect late, or twice.
 func TicketRoutes(agent *member.Agent) []Route {
-	return []Route{{"GET /v1/ticket", auth.Admin, func(w http.ResponseWriter, r *http.Request) {
+	return []Route{{"GET /v1/ticket", auth.Edit, func(w http.ResponseWriter, r *http.Request) {
 		answerJSON(http.StatusOK, func(r *http.Request) (any, error) {
 			ticket, err := takeTicket(agent, &readForm{values: r.URL.Query()})
 			return map[string]string{"ticket": formatTicket(ticket)}, err
@@ -89,7 +89,7 @@ func (o *order) Read(p []byte) (int, error) {
 
 // ordered guards a route if it takes orders. It drops a request whose caller has left, and keeps the ticket for senderOf.
 func ordered(route Route) Route {
-	if route.Scope != auth.Admin || strings.HasPrefix(route.Pattern, http.MethodGet) {
+	if !route.changes() || strings.HasPrefix(route.Pattern, http.MethodGet) {
 		return route
 	}
 	handler := route.Handler

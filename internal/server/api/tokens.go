@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"regexp"
 	"slices"
@@ -16,21 +17,25 @@ var tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
 // TokenGrant registers a token. The client draws the secret and sends only its hash, so the secret
 // does not travel, and a repeated request grants the same token.
 type TokenGrant struct {
-	Scope   auth.Scope `json:"scope"`
-	SHA256  auth.Hash  `json:"sha256"`
-	Expires time.Time  `json:"expires,omitzero"`
+	Scope auth.Scope `json:"scope"`
+	auth.Limit
+	SHA256  auth.Hash `json:"sha256"`
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // TokenInfo is all that can be read back about a token.
 type TokenInfo struct {
-	Name    string     `json:"name"`
-	Scope   auth.Scope `json:"scope"`
-	Created time.Time  `json:"created,omitzero"`
-	Expires time.Time  `json:"expires,omitzero"`
+	Name  string     `json:"name"`
+	Scope auth.Scope `json:"scope"`
+	auth.Limit
+	Created time.Time `json:"created,omitzero"`
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 func infoOf(token cluster.Token) TokenInfo {
-	info := TokenInfo{Name: token.Name, Scope: auth.Scope(token.Scope)}
+	rights := auth.Rights(token.Scope)
+	info := TokenInfo{Name: token.Name, Scope: rights.Scope()}
+	info.Limit, _ = rights.Limit()
 	if token.Created != 0 {
 		info.Created = time.Unix(0, token.Created).UTC()
 	}
@@ -57,11 +62,6 @@ func TokenRoutes(control Control) []Route {
 		{"DELETE /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, withTicket(control, t.revoke))},
 		{"POST /v1/revoke", auth.Admin, answerJSON(http.StatusOK, t.shutOut)},
 	}
-}
-
-// ownAccess tells a reader of its own token. The name is empty on a cluster that has none.
-func ownAccess(r *http.Request) (any, error) {
-	return map[string]string{"name": callerOf(r).Name}, nil
 }
 
 func (t tokens) list(*http.Request) (any, error) {
@@ -91,10 +91,14 @@ func (t tokens) grant(r *http.Request) (any, error) {
 	case !grant.Expires.IsZero() && !fitsNanoseconds(grant.Expires):
 		return nil, rpc.Errorf(rpc.Invalid, "expires must lie between 1970 and 2262")
 	}
-	if err := requireTicket(t.control, r); err != nil {
+	if err := cmp.Or(invalid(grant.Check(grant.Scope)), requireTicket(t.control, r)); err != nil {
 		return nil, err
 	}
-	token := cluster.Token{Name: name, Scope: string(grant.Scope), Hash: grant.SHA256}
+	// An older node would refuse such a token, and a collector would then drop its batch.
+	if isNew := grant.Scope == auth.Edit || !grant.IsZero(); isNew && t.control.View().Format < cluster.FormatAccess {
+		return nil, rpc.Errorf(rpc.Unavailable, "a limit and the scope edit need cluster format %d; ask again once every node is upgraded", cluster.FormatAccess)
+	}
+	token := cluster.Token{Name: name, Scope: string(auth.RightsOf(grant.Scope, grant.Limit)), Hash: grant.SHA256}
 	if !grant.Expires.IsZero() {
 		token.Expires = grant.Expires.UnixNano()
 	}

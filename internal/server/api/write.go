@@ -51,6 +51,7 @@ func write(w http.ResponseWriter, r *http.Request, path string) {
 		front.ServeOutcome(w, r, intake.Outcome{Fault: fault})
 		return
 	}
+	format.Prefix = accessOf(r).Prefix
 	front.ServeWrite(w, r, format)
 }
 
@@ -80,7 +81,24 @@ func (h *Handler) PlainWrites(guard *auth.Guard) func(*http.Request) *front.Plai
 		if fault != nil {
 			return nil
 		}
-		return &front.Plain{Format: format, Count: count, Allowed: guard.Recheck(r, auth.Write)}
+		plain := &front.Plain{Format: format, Count: count}
+		plain.Allowed = keepingLimit(guard.Recheck(r, auth.Write), &plain.Format)
+		return plain
+	}
+}
+
+// keepingLimit returns a check of a write's token that also keeps the format's prefix that of the token.
+func keepingLimit(recheck func() (auth.Rights, bool), format *intake.Format) func() bool {
+	var last auth.Rights
+	known := true
+	return func() bool {
+		rights, allowed := recheck()
+		if allowed && rights != last {
+			var limit auth.Limit
+			limit, known = rights.Limit()
+			last, format.Prefix = rights, limit.Prefix
+		}
+		return allowed && known
 	}
 }
 

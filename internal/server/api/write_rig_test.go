@@ -68,7 +68,7 @@ func newWriteRig(t testing.TB, kind portKind, adjust ...func(*front.Config)) *wr
 		if r.revocations.Load() > 0 {
 			return auth.Grant{}, true
 		}
-		return map[auth.Hash]auth.Grant{auth.HashToken("writer"): {Scope: auth.Write}, auth.HashToken("reader"): {Scope: auth.Read}}[hash], true
+		return map[auth.Hash]auth.Grant{auth.HashToken("writer"): {Rights: auth.Rights(auth.Write)}, auth.HashToken("reader"): {Rights: auth.Rights(auth.Read)}}[hash], true
 	}}
 	queue := intake.NewQueue(router.New(sched.Real{}, r.cluster, 2, admit.NewMemory(sched.Real{}, 0, false, true).Writes), 2)
 	handler := NewHandler(WriteRoutes(queue, func() error { return nil }), guard, r.registry)

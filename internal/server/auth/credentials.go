@@ -109,7 +109,7 @@ func (c *Credentials) builtInGrant(hash Hash) Grant {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if scope := c.builtIn[hash]; scope != "" {
-		return Grant{"built-in " + string(scope), scope}
+		return Grant{"built-in " + string(scope), Rights(scope)}
 	}
 	return Grant{}
 }

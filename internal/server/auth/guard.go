@@ -14,15 +14,16 @@ type Refusal struct {
 	Message string
 }
 
-// A Grant is the name and the scope of a token.
+// A Grant is the name and the rights of a token.
 type Grant struct {
-	Name  string
-	Scope Scope
+	Name string
+	Rights
 }
 
 // A Caller is who has made a request. It is empty where no token is needed.
 type Caller struct {
-	Name, Token string
+	Grant
+	Token string
 }
 
 // Tokens looks up the revocable tokens by hash. It returns an empty Grant for one that it does not
@@ -49,20 +50,20 @@ func (g *Guard) Check(r *http.Request, needed Scope) *Refusal {
 	return refusal
 }
 
-// Recheck returns a function that reports whether Check passes, for a request that comes again and again. Once it has, only
-// the token can change the answer. The function is for one goroutine at a time.
-func (g *Guard) Recheck(r *http.Request, needed Scope) func() bool {
+// Recheck returns a function that reports whether Check passes, and with what rights, for a request that comes again and again.
+// Once it has, only the token can change the answer. The function is for one goroutine at a time.
+func (g *Guard) Recheck(r *http.Request, needed Scope) func() (Rights, bool) {
 	var caller Caller
 	passed := false
-	return func() bool {
+	return func() (Rights, bool) {
 		var refusal *Refusal
 		if !passed {
 			caller, refusal = g.Admit(r, needed)
 		} else if g.Credentials != nil {
-			_, refusal = g.CheckToken(caller.Token, needed)
+			caller, refusal = g.CheckToken(caller.Token, needed)
 		}
 		passed = refusal == nil
-		return passed
+		return caller.Rights, passed
 	}
 }
 
@@ -86,26 +87,26 @@ func (g *Guard) Admit(r *http.Request, needed Scope) (Caller, *Refusal) {
 	return g.CheckToken(presentedToken(r), needed)
 }
 
-// CheckToken judges a token alone. The guard must have Credentials.
+// CheckToken judges a token alone, and leaves it to its caller to keep any Limit. The guard must have Credentials.
 func (g *Guard) CheckToken(token string, needed Scope) (Caller, *Refusal) {
 	if token == "" {
-		return Caller{}, &Refusal{http.StatusUnauthorized, fmt.Sprintf("this needs a %s token; send it as `Authorization: Token TOKEN`, or with --token", needed)}
+		return Caller{}, &Refusal{http.StatusUnauthorized, fmt.Sprintf("this needs %s; send it as `Authorization: Token TOKEN`, or with --token", needed.token())}
 	}
 	hash := HashToken(token)
 	grant, current := g.Credentials.builtInGrant(hash), true
-	if grant.Scope == "" && g.Tokens != nil {
+	if grant.Rights == "" && g.Tokens != nil {
 		grant, current = g.Tokens(hash)
 	}
-	switch scope := grant.Scope; {
+	switch scope := grant.Scope(); {
 	case scope == "" && !current:
 		// Collectors drop a batch on a 401, so a node that may have missed a new token asks for a retry.
 		return Caller{}, &Refusal{http.StatusServiceUnavailable, "this node cannot check the token until it hears from the control group"}
 	case scope == "":
 		return Caller{}, &Refusal{http.StatusUnauthorized, "the token is unknown, expired or revoked"}
 	case !scope.Allows(needed):
-		return Caller{}, &Refusal{http.StatusForbidden, fmt.Sprintf("this needs a %s token, and got a %s token", needed, scope)}
+		return Caller{}, &Refusal{http.StatusForbidden, fmt.Sprintf("this needs %s, and got %s", needed.token(), scope.token())}
 	}
-	return Caller{grant.Name, token}, nil
+	return Caller{grant, token}, nil
 }
 
 // IsLoopback reports whether a host name or address can only mean this machine.

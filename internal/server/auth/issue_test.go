@@ -106,7 +106,7 @@ func TestALeakedTokenEndsThoughTheNewCertificateDoesNotFit(t *testing.T) {
 	if _, err := running.Reload(fits); err == nil || fits(running.Holder()) != nil {
 		t.Errorf("the certificate without the alias was taken: %v", err)
 	}
-	if running.builtInGrant(HashToken(leaked)).Scope != "" {
+	if running.builtInGrant(HashToken(leaked)).Rights != "" {
 		t.Error("the leaked token still works")
 	}
 }

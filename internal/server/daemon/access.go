@@ -3,11 +3,14 @@ package daemon
 import (
 	"context"
 	"crypto/x509"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
@@ -79,11 +82,26 @@ func (p *process) vet(certificate *x509.Certificate) (*rpc.Sender, error) {
 // frequentOrders come many times for one command, so they are not logged.
 var frequentOrders = []rpc.Kind{rpc.KindBackup, rpc.KindExport, rpc.KindStage, rpc.KindPiece}
 
+// editorsOrders are those that imports, replaces, labels and exchanges need, besides the one that begins an edit.
+var editorsOrders = []rpc.Kind{
+	rpc.KindContinueEdit, rpc.KindFinishEdit, rpc.KindWithdraw, rpc.KindBackdate, rpc.KindCede, rpc.KindStage, rpc.KindPiece, rpc.KindRelabel,
+}
+
+// scopeOf returns the scope that an order needs.
+func scopeOf(req *rpc.Request) auth.Scope {
+	var begin member.Ticketed[cluster.EditRequest]
+	beginsCorrection := req.Kind() == rpc.KindBeginEdit && json.Unmarshal(req.Body, &begin) == nil && !begin.Request.ConcernsErasure()
+	if beginsCorrection || slices.Contains(editorsOrders, req.Kind()) {
+		return auth.Edit
+	}
+	return auth.Admin
+}
+
 // checkOrder checks the token of an admin's request, which another node or this one has passed
 // on.
 func (p *process) checkOrder(req *rpc.Request, token string) error {
 	<-p.viewRead
-	caller, refusal := p.guard.CheckToken(token, auth.Admin)
+	caller, refusal := p.guard.CheckToken(token, scopeOf(req))
 	switch {
 	case refusal == nil:
 		if sender := req.Sender(); sender != nil && !slices.Contains(frequentOrders, req.Kind()) {
@@ -103,6 +121,6 @@ func (p *process) stillValid(caller auth.Caller) bool {
 		return true
 	}
 	known := p.knownTokens(unended)
-	_, refusal := known.CheckToken(caller.Token, auth.Public)
-	return refusal == nil
+	now, refusal := known.CheckToken(caller.Token, auth.Public)
+	return refusal == nil && now.Rights == caller.Rights
 }

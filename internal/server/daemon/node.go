@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"runtime"
@@ -39,6 +40,8 @@ type NodeConfig struct {
 	ClockOffset             time.Duration
 	// ReserveBytes is how much memory a store touches ahead of its use.
 	ReserveBytes int64
+	// AccessLog, if set, is the file in which the node logs each read.
+	AccessLog string
 	// Drill names the drill that the node is part of, or is empty.
 	Drill string
 }
@@ -72,6 +75,10 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 		return err
 	}
 	p.drill = config.Drill
+	reads, err := api.OpenAccessLog(config.AccessLog, p.Log)
+	if err != nil {
+		return fmt.Errorf("--access-log: %w", err)
+	}
 	if err := markDrill(config.Dir, config.Drill); err != nil {
 		return err
 	}
@@ -93,7 +100,7 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	go every(ctx, reviewPause, func() { p.queries.Review(p.stillValid) })
 	// HTTP opens only now, so that clients go to another router while this one reads its disk.
 	door := &door{stop: ctx}
-	err = door.serve(p, n, config, api.Audited(p.nodeRoutes(n, config.Roles, door), p.Log))
+	err = door.serve(p, n, config, reads.Cover(api.Audited(p.nodeRoutes(n, config.Roles, door), p.Log)))
 	n.Drain(drainTimeout)
 	runtime.KeepAlive(p.lock)
 	return err

@@ -70,8 +70,9 @@ func checkRoutesRefuse(t *testing.T, c *local.Cluster, tokens map[auth.Scope]str
 	weaker := map[auth.Scope][]auth.Scope{
 		auth.Monitor: {auth.Write},
 		auth.Read:    {auth.Write, auth.Monitor},
-		auth.Write:   {auth.Read, auth.Monitor},
-		auth.Admin:   {auth.Read, auth.Write, auth.Monitor},
+		auth.Write:   {auth.Read, auth.Edit, auth.Monitor},
+		auth.Edit:    {auth.Read, auth.Write, auth.Monitor},
+		auth.Admin:   {auth.Read, auth.Write, auth.Edit, auth.Monitor},
 	}
 	open := map[string]bool{"/": true, "/console/{file}": true, "/ready": true, "/ping": true, "/health": true, "/openapi.yaml": true}
 	for _, o := range describedOperations(t) {

@@ -26,7 +26,7 @@ const (
 func grantOf(view *cluster.View, hash auth.Hash) (auth.Grant, validity) {
 	for i := range view.Tokens {
 		if token := &view.Tokens[i]; token.Hash == hash {
-			return auth.Grant{Name: token.Name, Scope: auth.Scope(token.Scope)}, validityOf(token.Expires, view.Clock)
+			return auth.Grant{Name: token.Name, Rights: auth.Rights(token.Scope)}, validityOf(token.Expires, view.Clock)
 		}
 	}
 	return auth.Grant{}, ended

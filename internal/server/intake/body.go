@@ -45,6 +45,8 @@ type Format struct {
 	Encoding Encoding
 	// JSON is set if the body has readings in JSON, and not line protocol.
 	JSON bool
+	// Prefix is that to which its token is limited.
+	Prefix string
 }
 
 // A Fault is a flaw in a request that no retry will mend.

@@ -61,7 +61,7 @@ func (q *Queue) Offer(writes ...*Write) {
 		q.noteArrival(len(w.Bytes))
 		s := &w.source
 		*s = source{write: w, router: q.router}
-		s.queued.Sender, s.queued.Source = w.Sender, s
+		s.queued.Sender, s.queued.Source, s.queued.Prefix = w.Sender, s, w.Prefix
 		s.describe(w.JSON || w.Encoding != Identity)
 		if w.Encoding != Identity {
 			s.queued.Cost *= usualRatio

@@ -154,6 +154,8 @@ func putQuestion(reader *query.Reader, asked editors.Question) (*query.Answer, e
 		return reader.Run(ctx, q.Grouped(plan.Group{Step: asked.Step, ByMeter: asked.Call == editors.ByMeter}, plan.Summary{}))
 	case editors.ByLabel:
 		return reader.Run(ctx, q.Grouped(plan.Group{Step: asked.Step, By: []string{editors.Label}}, plan.Summary{}))
+	case editors.Own:
+		return reader.Run(query.WithAccess(ctx, plan.Access{Labels: []plan.Test{plan.Is(editors.Label, asked.Limit.After)}}), q)
 	case editors.Energy:
 		if !reader.View().Formed() {
 			return nil, errors.New("the router does not know the field yet")

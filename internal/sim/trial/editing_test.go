@@ -85,7 +85,7 @@ func (t *trial) startEditing(c *editedCluster) {
 		e.calls = append(e.calls, editors.Energy)
 	}
 	if c.blind == nil {
-		e.calls = append(e.calls, editors.ByLabel)
+		e.calls = append(e.calls, editors.ByLabel, editors.Own)
 		repeat(10*time.Second, func() { clients.Relabel(t.Random) })
 		repeat(10*time.Second, (&exchanger{editedCluster: c, meters: meters}).step)
 	}

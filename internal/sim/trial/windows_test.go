@@ -26,9 +26,14 @@ type sampleKey struct {
 	time          int64
 }
 
-// filtered returns a plan with some tests, and whether those choose a meter on a feeder.
+// filtered returns a plan with some tests or with the Access of its reader, and whether those choose a meter on a feeder.
 func (g *grid) filtered() (p plan.Plan, chooses func(meter, feeder string) bool) {
-	switch g.Random.IntN(4) {
+	switch g.Random.IntN(5) {
+	case 4:
+		p.Access = plan.Access{Prefix: pick(g.World, "", g.meters[1][:1]), Labels: []plan.Test{plan.Is("feeder", "F1", "F2")}}
+		return p, func(meter, feeder string) bool {
+			return strings.HasPrefix(meter, p.Access.Prefix) && (feeder == "F1" || feeder == "F2")
+		}
 	case 0:
 		return p.Where(plan.Is("feeder", "F1")), func(_, feeder string) bool { return feeder == "F1" }
 	case 1:
@@ -120,7 +125,7 @@ func (g *grid) checkLabelledRows() {
 
 // keyedFigures adds up a figure of each row of a plan's answer.
 func keyedFigures(h *host, p plan.Plan, figure func(rows *query.Rows, i int) float64) (map[sampleKey]float64, error) {
-	answer, err := h.reader.Run(context.Background(), p)
+	answer, err := h.reader.Run(query.WithAccess(context.Background(), p.Access), p)
 	if err != nil {
 		return nil, err
 	}

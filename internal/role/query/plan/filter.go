@@ -15,6 +15,8 @@ type Filter struct {
 	Throughout bool
 	// NoMeters gives an empty answer for the range. A Scan cannot say that, since with no Meters it selects by Keys.
 	NoMeters bool
+	// Access is set by Confined.
+	Access Access
 }
 
 // ID stands for the meter's id where a label is named.
