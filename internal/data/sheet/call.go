@@ -68,7 +68,7 @@ type Call struct {
 	ids     batch.Points // of all the points
 	values  int          // how many all the points have together
 	part    batch.Points // what MetersOf returned last
-	content []byte       // what Content returned last
+	content contents
 	row     point.Sparse
 }
 
@@ -82,6 +82,7 @@ type Parcel struct {
 func (c *Call) Read(data []byte) error {
 	c.reset()
 	c.ids.Reset(0)
+	c.content.ends = c.content.ends[:0]
 	c.Parcels, c.Fields, c.values, c.Oldest, c.Newest = c.Parcels[:0], 0, 0, math.MaxInt64, math.MinInt64
 	d := varint.Reader{Rest: data}
 	for len(d.Rest) > 0 {
@@ -175,28 +176,6 @@ func (c *Call) AppendRecord(dst []byte, i int) []byte {
 	shape, n := c.seatOf(i)
 	shape.Row(&c.row, n)
 	return batch.AppendSparse(dst, c.Partitions[i], c.Meter(i), c.Times[i], &c.row)
-}
-
-// Content returns bytes that only a parcel with the same points has. A parcel that is sent again has the same ones, unless it
-// shares a sheet with finer values than before. They are valid until those of another are asked for.
-func (c *Call) Content(p Parcel) []byte {
-	if p.bundle != nil {
-		return p.bundle
-	}
-	order := binary.LittleEndian
-	content := append(c.content[:0], 1) //nolint:gocritic // A bundle of one parcel begins with 0.
-	for i := p.From; i < p.To; i++ {
-		shape, n := c.seatOf(i)
-		id := c.Meter(i)
-		content = append(append(content, byte(len(id))), id...)
-		content = order.AppendUint64(order.AppendUint64(content, uint64(c.Times[i])), uint64(shape.Fields))
-		for k := range shape.Columns {
-			column := &shape.Columns[k]
-			content = order.AppendUint64(append(content, byte(column.Scale)), uint64(column.At(n)))
-		}
-	}
-	c.content = content
-	return content
 }
 
 // AppendNumbered appends the call's sheets with the numbers of a table, which may be nil. Unless omitted is nil, it has a byte for each

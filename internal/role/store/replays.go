@@ -19,6 +19,8 @@ const (
 	maxBuckets = 1 << 17
 	// bucketDigests fill one cache line.
 	bucketDigests = 4
+	// goldenRatio, as a fraction of 2^64, spreads times over the buckets.
+	goldenRatio = 0x9e3779b97f4a7c15
 )
 
 // digestSeeds never leave the process, so no writer can make two parcels collide on purpose.
@@ -37,7 +39,7 @@ func digestOf(content []byte) digest {
 type parcel struct {
 	from, to int
 	digest   digest
-	// home chooses its bucket. Unlike the digest it is the same in every process, so which parcels a leader forgets, and with
+	// home chooses its bucket, by its first point. Unlike the digest it is the same in every process, so which parcels a leader forgets, and with
 	// that the course of a simulation, is not left to chance. Writers that crowd a bucket on purpose only lose the short cut.
 	home uint64
 }
@@ -53,10 +55,11 @@ type replays struct {
 
 // sort returns the parcels of a call that are known to be all repeats, and the others that are worth remembering.
 func (r *replays) sort(points *sheet.Call, floor int64) (repeats, fresh []parcel) {
+	fresh = make([]parcel, 0, min(len(points.Parcels), points.Len()/minReplayPoints))
 	for _, p := range points.Parcels {
 		if p.To-p.From >= minReplayPoints {
-			content := points.Content(p)
-			fresh = append(fresh, parcel{p.From, p.To, digestOf(content), xxhash.Sum64(content)})
+			home := xxhash.Sum64(points.Meter(p.From)) ^ uint64(points.Times[p.From])*goldenRatio>>32
+			fresh = append(fresh, parcel{p.From, p.To, digestOf(points.Content(p)), home})
 		}
 	}
 	r.mu.Lock()
