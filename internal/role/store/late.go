@@ -62,10 +62,29 @@ type lateCall struct {
 	// The points before first have their outcomes. The batch that has the call goes from there up to next.
 	first, next int
 	held        bool // it has been granted its memory
+	// parcels are those to remember once they are accepted.
+	parcels []parcel
 }
 
 // size returns about how many bytes the call's ids and values have.
 func (c *lateCall) size() int { return c.unpacked }
+
+// isOrdinary reports whether the call is a write, and no salvage or edit.
+func (c *lateCall) isOrdinary() bool { return !c.salvaged && c.version == point.Version{} }
+
+// skipRepeats settles the parcels from some time on that have been accepted before. A sender that tires of waiting sends its request
+// again, and finding those points in every fresh annex costs more than storing them did. So a short wait would become a lasting one.
+func (c *lateCall) skipRepeats(known *replays, points *sheet.Call, from int64) {
+	var repeats []parcel
+	repeats, c.parcels = known.sort(points, from)
+	for _, p := range repeats {
+		for i := p.from; i < p.to; i++ {
+			if c.outcomes[i] == byte(point.TooOld) {
+				c.outcomes[i] = byte(point.Repeat)
+			}
+		}
+	}
+}
 
 func pointsIn(calls []*lateCall) (points int) {
 	for _, c := range calls {
@@ -227,6 +246,9 @@ func (m *machine) answerLate(calls []*lateCall, err error) {
 			c.held = false
 			m.store.lateCalls.Give(admit.Nobody, int64(c.size()))
 		}
+		if err == nil {
+			m.replays.remember(c.parcels, c.outcomes)
+		}
 		switch late := []byte{byte(point.TooOld)}; {
 		case err == nil && allAccepted(c.outcomes):
 			c.answer(grants[i], nil, nil)
@@ -266,9 +288,14 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 		} else if c.version.Edit() != 0 {
 			from = math.MinInt64
 		}
-		if err := late.add(c, from, waits, m.store.agent.Overdue()); err != nil {
-			return nil, err
+		if err := late.scratch.Read(c.bundles); err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 		}
+		// A point of a known loss may have been accepted, and yet be missing.
+		if files := snap.Catalog(); c.isOrdinary() && c.first == 0 && !waits && len(m.group().Losses) == 0 {
+			c.skipRepeats(&m.replays, &late.scratch, max(from, files.PostableFrom(), files.EditedUntil))
+		}
+		late.add(c, from, waits, m.store.agent.Overdue())
 	}
 	late.outcomes = slices.Grow(late.outcomes, late.points.Len())[:late.points.Len()]
 	posting, err := snap.CompareLate(annex.Batch{
@@ -316,11 +343,9 @@ func (b *lateBatch) reset(fields int) {
 }
 
 // add takes a call's late points from some time on, as far as they fit. The earlier ones stay TooOld, unless the limit may be outdated.
-func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) error {
+// The call must have been read into scratch.
+func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) {
 	all := &b.scratch
-	if err := all.Read(c.bundles); err != nil {
-		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
-	}
 	b.points.Widen(all.Width())
 	values := make([]point.Value, b.points.Fields)
 	for c.next = c.first; c.next < all.Len() && b.points.Len() < b.mostPoints; c.next++ {
@@ -334,7 +359,6 @@ func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) error {
 			b.places, b.origins = append(b.places, &c.outcomes[i]), append(b.origins, annex.Origin{Version: c.version, Salvaged: c.salvaged, Resumed: c.resumed})
 		}
 	}
-	return nil
 }
 
 // excuseShut asks for a retry of the ordinary points whose time is shut, and is not cold. They are within the age limit, so that has been

@@ -45,7 +45,7 @@ type parcel struct {
 }
 
 // replays recognises the parcels of a request that was sent again. They stay out of the log, which spares every replica a look-up
-// on disk for each point. A parcel whose points were all accepted is all repeats from then on, until the floor or an edit passes one of them.
+// on disk for each point. A parcel whose points were all accepted is all repeats from then on, until an edit passes one of them, or it is too old.
 // So outcomes are the same whatever a leader remembers.
 type replays struct {
 	mu      sync.Mutex
@@ -81,6 +81,9 @@ func (r *replays) bucket(home uint64) []digest { return r.buckets[home&uint64(le
 
 // remember is told the outcomes of a call, of which there are none if all its points were accepted.
 func (r *replays) remember(parcels []parcel, outcomes []byte) {
+	if len(parcels) == 0 {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.buckets == nil {

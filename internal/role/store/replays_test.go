@@ -121,3 +121,30 @@ func TestEveryProcessForgetsTheSameParcels(t *testing.T) {
 		t.Errorf("one process forgot the parcels at %v, and another those at %v", first, second)
 	}
 }
+
+func TestALateParcelThatWasAcceptedIsNotComparedAgain(t *testing.T) {
+	const size = minReplayPoints
+	var known replays
+	first, changed := parcelOf(size, "a", 100, 1), parcelOf(size, "a", 100, 2)
+	compared := func(from int64, outcome point.Outcome, parcels ...[]byte) int {
+		var b lateBatch
+		c := &lateCall{outcomes: bytes.Repeat([]byte{byte(point.TooOld)}, size*len(parcels))}
+		b.reset(1)
+		b.scratch = *callOf(parcels...)
+		c.skipRepeats(&known, &b.scratch, from)
+		b.add(c, 0, false, false)
+		b.outcomes = slices.Repeat([]point.Outcome{outcome}, b.points.Len())
+		b.settle([]*lateCall{c})
+		known.remember(c.parcels, c.outcomes)
+		return b.points.Len()
+	}
+	got := []int{
+		compared(0, point.Unavailable, first),
+		compared(0, point.Stored, first),
+		compared(100, point.Conflict, first, changed),
+		compared(101, point.Conflict, first), // An edit has reached its time.
+	}
+	if want := []int{size, size, size, size}; !slices.Equal(got, want) || compared(0, point.Conflict, first) > 0 {
+		t.Errorf("%v points were compared, and not %v, or a known parcel was", got, want)
+	}
+}
