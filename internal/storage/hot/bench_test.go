@@ -19,7 +19,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
-var benchMeters = flag.Int("meters", 100_000, "how many meters BenchmarkSealing has")
+var (
+	benchMeters = flag.Int("meters", 100_000, "how many meters BenchmarkSealing has")
+	benchStep   = flag.Duration("interval", 15*time.Second, "how often they report")
+)
 
 const (
 	benchStart  = 1_900_000_800e9 // a multiple of 8 hours
@@ -151,7 +154,7 @@ func BenchmarkSealing(b *testing.B) {
 				defer runtime.UnlockOSThread()
 				config := fleet.Defaults()
 				config.Meters, config.Start, config.Duration, config.HeatFor = *benchMeters, time.Unix(0, benchStart), burstAt+2*time.Minute, 0
-				config.BatchPoints, config.Scattered = 5000, traffic[0] == 's'
+				config.BatchPoints, config.Scattered, config.Interval = 5000, traffic[0] == 's', *benchStep
 				config.Backlog, config.BacklogAt, config.BacklogDrain = 10*time.Minute, burstAt, time.Minute
 				config.BacklogResent = strings.HasSuffix(traffic, "resent")
 				benchLife(b, config, when == "early")

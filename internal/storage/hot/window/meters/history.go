@@ -2,7 +2,6 @@ package meters
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
@@ -128,19 +127,24 @@ type history struct {
 // SaveMemory sets whether the table is short of memory. It then forgets some gaps of a long outage, whose points are looked up.
 func (t *Table) SaveMemory(scant bool) { t.scant = scant }
 
-// UsualStep returns the step that nine in ten of the meters keep within, by a sample.
+// UsualStep returns the step that nine in ten of the points keep within, by a sample. A loaded meter with too long a step has its late
+// points looked up, so the meters that report most count most.
 func (t *Table) UsualStep() uint8 {
 	const sample = 256
-	var steps []uint8
+	var rates [maxStep + 1]float64 // by step
+	var total float64
 	for number := 0; number < t.Len(); number += t.Len()/sample + 1 {
-		if s := t.states.At(uint32(number)); s.past() > 0 {
-			steps = append(steps, uint8(s.pace))
+		// A meter with a step of 0 has just had a late point, or reports more often than any step shows.
+		if s := t.states.At(uint32(number)); s.past() > 0 && s.pace&maxStep > 0 {
+			rate := 1 / float64(s.pace&maxStep)
+			rates[uint8(s.pace)], total = rates[uint8(s.pace)]+rate, total+rate
 		}
 	}
-	if slices.Sort(steps); len(steps) == 0 {
-		return firstStep
+	step := uint8(maxStep)
+	for slower := rates[step]; step > 0 && slower < total/10; slower += rates[step] {
+		step--
 	}
-	return steps[len(steps)*9/10]
+	return step
 }
 
 // tickScale returns the factor that turns a time into its tick, as the high half of their product.
@@ -207,9 +211,11 @@ func (s *state) novel(time int64, partition uint32) bool {
 	return uint64(s.placed) != uint64(partition)+1 || uint64(time^(s.until-1)) >= Era
 }
 
+// leavesGap is false for a meter with the longest step. That has three points in a late window at most, so looking those up costs less
+// than to keep and save every silence between them.
 func (s *state) leavesGap(ticks int64) bool {
 	step := s.pace & maxStep
-	return ticks > int64(max(step+step/2, ticksPerSlot+1))
+	return ticks > int64(max(step+step/2, ticksPerSlot+1)) && step < maxStep
 }
 
 // usualSilence returns a number of empty slots in a row that one missing point would exceed.

@@ -179,7 +179,7 @@ func TestAHistorySavedAfterItsCheckpointHidesNoRepeat(t *testing.T) {
 
 func TestASteadyMeterHasNoGaps(t *testing.T) {
 	table := New(15 * time.Minute)
-	for number, interval := range []int64{1e6, 1e9, 5e9, 15e9, 60e9, 300e9} {
+	for number, interval := range []int64{1e6, 1e9, 5e9, 15e9, 60e9, 300e9, 900e9, 3600e9} {
 		resolve(t, table, []string{fmt.Sprint(number)})
 		for i := range int64(1000) {
 			suspect(table, uint32(number), 19e17+i*interval+i%3*interval/20)
@@ -202,6 +202,18 @@ func TestASlowFleetHasNoGapsAfterALoad(t *testing.T) {
 	}
 	if suspect(loader.Table, 0, 19e17+120e9); loader.gaps.Len() > 0 {
 		t.Error("its next point leaves a gap")
+	}
+}
+
+func TestTheUsualStepIsThatOfMostPoints(t *testing.T) {
+	table := New(15 * time.Minute)
+	for number, interval := range []int64{15e9, 15e9, 900e9, 900e9, 900e9} {
+		resolve(t, table, []string{fmt.Sprint(number)})
+		suspect(table, uint32(number), 19e17)
+		suspect(table, uint32(number), 19e17+interval)
+	}
+	if step := table.UsualStep(); step > leastLoadedStep {
+		t.Errorf("it is %d ticks", step)
 	}
 }
 
