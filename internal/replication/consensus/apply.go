@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 type applier struct {
 	r       *Replica
 	inEntry atomic.Bool // the machine's Apply is running
+	replay  replayJob   // belongs to the task
 
 	// The replica's lock guards the rest.
 	appliedTerm uint64
@@ -81,7 +83,8 @@ func (a *applier) troubled() bool {
 func (a *applier) applyUntilTrouble() error {
 	r := a.r
 	var batch []slot
-	replay := replayJob{host: r.host}
+	replay := &a.replay
+	replay.host = r.host
 	defer replay.set(false)
 	for {
 		crowded := r.machine.Crowded()
@@ -91,8 +94,7 @@ func (a *applier) applyUntilTrouble() error {
 		batch = batch[:0]
 		// While entries wait here, a leader's proposals reach their bound and it refuses more.
 		paused := crowded && r.checkpointer.saving || a.settling()
-		// The first entry loads the table of meters, which no scheduler can interrupt. Which replays come first is known from the second tick.
-		paused = paused || backlog && (r.health.recovering || r.ticks < 2) && !r.leading && r.readers == 0 && !prefers(r.host.group(r.Group), r.ID)
+		paused = paused || backlog && a.putsOffReplay()
 		for index := r.applied + 1; !paused && index <= r.committed && len(batch) < applyBatch; index++ {
 			batch = append(batch, *r.log.at(index))
 		}
@@ -110,10 +112,7 @@ func (a *applier) applyUntilTrouble() error {
 			}
 			batch[i].data = nil
 			r.checkpointer.beginIfDue()
-			if replay.running && a.awaited() {
-				replay.set(false)
-			}
-			replay.job.Yield()
+			r.YieldInApply()
 			// A batch of entries can take hundreds of megabytes in the machine.
 			if crowded = r.machine.Crowded(); crowded {
 				break
@@ -129,12 +128,39 @@ func (a *applier) applyUntilTrouble() error {
 	}
 }
 
-// awaited reports whether a client waits for the machine.
+// putsOffReplay reports whether a backlog should wait, since the node's time is better spent on the groups that it is to lead. Even
+// the first entry is dear, as it loads the table of meters. It needs the lock.
+func (a *applier) putsOffReplay() bool {
+	r := a.r
+	group := r.host.group(r.Group)
+	switch {
+	case prefers(group, r.ID):
+		return false
+	case r.leading:
+		// It has won because it was the first to start, or had the longest log, and is about to pass the lead on.
+		hasHeir := slices.ContainsFunc(r.conf().Voting(), func(id uint64) bool { return prefers(group, id) && !r.peers.silent(id) })
+		return hasHeir && r.ticks < r.changes.ledAt+settleTicks
+	}
+	// Which replays come first is known from the second tick.
+	return r.readers == 0 && (r.health.recovering || r.ticks < 2)
+}
+
+// YieldInApply lets live work run, if the replica is replaying a backlog for which no client waits. Only a machine's Apply may call it,
+// which it should after each millisecond of work, with no lock held.
+func (r *Replica) YieldInApply() {
+	replay := &r.applier.replay
+	if replay.running && r.applier.awaited() {
+		replay.set(false)
+	}
+	replay.job.Yield()
+}
+
+// awaited reports whether a client waits for the machine, or the replica for the end of its entry.
 func (a *applier) awaited() bool {
 	r := a.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.leading || r.readers > 0
+	return r.leading || r.readers > 0 || r.resting() || a.troubled()
 }
 
 // replayJob registers the replay of a backlog with the node's scheduler, as catch-up work.

@@ -83,6 +83,8 @@ func restartedRester() rester { return rester{duty: replaying, unproven: true, m
 func (s rester) next(in situation) rester {
 	s = s.observe(in)
 	mustCopy := !in.full && (s.skipTo != 0 || in.now-s.targetAt > checkpointTicks)
+	// After a stop of all nodes, a spare's replay would only slow down that of the member which is to cover for it.
+	coverComes := s.maySkip && in.leaderFit && in.leader.cover == behind
 	switch {
 	case s.duty == logOnly && in.committed > in.applied && in.now-in.savedAt > overdueTicks:
 		s.awakeTicks = min(max(2*s.awakeTicks, overdueTicks), maxAwakeTicks)
@@ -90,7 +92,7 @@ func (s rester) next(in situation) rester {
 		s = s.roused(in.now, in.committed)
 	case in.leading || !mustCopy && s.needed(in):
 		s = s.roused(in.now, in.committed)
-	case mustCopy || in.now >= s.restAt && in.saved >= s.rousedIndex && in.leader.cover == current:
+	case mustCopy || in.now >= s.restAt && in.saved >= s.rousedIndex && (in.leader.cover == current || coverComes):
 		s.duty = logOnly
 	}
 	switch {

@@ -112,6 +112,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	m.engine, err = m.openEngine(hot.Config{
 		Runtime: s.rt, FS: s.host.Sparing(m.borrower), Dir: dir, Fields: len(settings.Fields), Shared: s.shared, Group: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, Scheduler: s.host.Scheduler, Log: m, ColdCatalog: saved.Cold,
+		Yield: r.YieldInApply,
 	}, saved.Hot)
 	if err != nil && m.borrower.owes() {
 		return nil, s.withoutSource(r, m.borrower.blame(err))

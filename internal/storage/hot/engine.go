@@ -95,6 +95,8 @@ type Config struct {
 	Without []string
 	// Turn staggers the moments at which flushes and seals are due. Engines with consecutive turns do that work far apart in time.
 	Turn uint64
+	// Yield, if set, is called now and then while points are applied, with no lock held.
+	Yield func()
 }
 
 // Engine holds one replica's hot points.
@@ -152,7 +154,7 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	e := &Engine{cfg: cfg, leftOut: out}
 	e.window, err = window.Open(window.Config{
 		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, LateWindow: cfg.LateWindow,
-		Limits: limits.window, Shared: &cfg.Shared.windows, Group: cfg.Group, Turn: cfg.Turn, Stopped: e.stopped,
+		Limits: limits.window, Shared: &cfg.Shared.windows, Group: cfg.Group, Turn: cfg.Turn, Stopped: e.stopped, Yield: cfg.Yield,
 	}, saved.openState, saved.Sealed)
 	if err != nil {
 		return nil, err

@@ -100,6 +100,12 @@ func (w *Window) Apply(pts *sheet.Points, outcomes []point.Outcome) (added int64
 	return a.added, err
 }
 
+func (w *Window) yield() {
+	if w.cfg.Yield != nil {
+		w.cfg.Yield()
+	}
+}
+
 // heedReclaims drops all that is recalled if something else has needed the memory since the last call.
 func (a *applier) heedReclaims() {
 	if reclaims := a.cfg.Shared.reclaims.Load(); reclaims != a.reclaims {

@@ -24,7 +24,7 @@ func (w *Window) load() {
 	}
 	loader := &meters.Loader{Table: meters.New(w.cfg.LateWindow), Step: v.saved.Step}
 	loader.SaveMemory(w.cfg.Shared.scant(int64(v.saved.meters()) * usualMeterBytes))
-	if err := v.saved.read(loader); err != nil {
+	if err := v.saved.read(loader, w.yield); err != nil {
 		loader.Free()
 		return
 	}
@@ -40,7 +40,7 @@ func (w *Window) load() {
 // meters returns about how many meters the saved table has, and no more than that.
 func (s savedTable) meters() int { return (s.files[len(s.Cohorts)].Len() - 1) * meters.PageMeters }
 
-func (s savedTable) read(loader *meters.Loader) error {
+func (s savedTable) read(loader *meters.Loader, yield func()) error {
 	history := s.files[len(s.Cohorts)]
 	if err := loader.Expect(s.meters()); err != nil {
 		return err
@@ -50,7 +50,7 @@ func (s savedTable) read(loader *meters.Loader) error {
 		if f == history {
 			take = loader.History
 		}
-		if err := f.Each(take); err != nil {
+		if err := f.Each(func(page []byte) error { yield(); return take(page) }); err != nil {
 			return err
 		}
 	}

@@ -137,6 +137,7 @@ func (a *applier) applySought() (unread error) {
 	defer a.searcher.end()
 	for i, s := range a.sought {
 		if i%run.MaxAhead == 0 {
+			a.yield()
 			a.searcher.readAhead(a.wanted[i:min(i+run.MaxAhead, len(a.wanted))])
 		}
 		holder := a.findInMemory(s.placed)

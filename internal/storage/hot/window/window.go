@@ -139,6 +139,8 @@ type Config struct {
 	Turn uint64
 	// Stopped is asked now and then during long work, which ends with its error.
 	Stopped func() error
+	// Yield, if set, is called now and then in a long Apply, with no lock held.
+	Yield func()
 }
 
 // Window holds one replica's unsealed points.
