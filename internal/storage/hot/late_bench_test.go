@@ -125,15 +125,17 @@ func (l *lateLife) trickle() {
 }
 
 // deliverFleet sends the first rounds of a full-size group's backlog in order of time, in requests of one round of a collector.
+// Scattered ids fall into 80 partitions.
 func (l *lateLife) deliverFleet(id func(meter uint64) []byte) {
-	const collectors, meters, rounds = 120, 5000, 30
+	const collectors, meters, rounds = 120, 5000, 8
 	l.known = annex.NewVacancies(10 * *vacancyBytes)
 	pts, random := &batch.Points{Fields: testFields}, rand.New(rand.NewPCG(1, 2))
 	for request := range int64(rounds * collectors) {
 		collector := request * 37 % collectors
 		for meter := collector * meters; meter < (collector+1)*meters; meter++ {
 			stamp := benchStart + (request/collectors+collector*4)*benchInterval + meter%1000*int64(time.Millisecond)
-			pts.Add(1, id(uint64(meter)), stamp,
+			own := id(uint64(meter))
+			pts.Add(uint32(own[0])<<6|uint32(own[1]>>2), own, stamp,
 				[]point.Value{point.FromDecimal(2290+random.Int64N(16), 1), point.FromDecimal(1000+random.Int64N(256), 3), point.FromDecimal(200+random.Int64N(4), 1)})
 			if pts.Len() == backlogBatch {
 				l.post(pts)
