@@ -43,11 +43,15 @@ type mergeHead[T Piece] struct {
 	cursor int
 	piece  *T
 	meter  []byte
+	lead   uint64 // the meter's point.LeadKey
 	times  []int64
 	taken  int
 }
 
 func (h *mergeHead[T]) before(other *mergeHead[T]) bool {
+	if h.lead != other.lead {
+		return h.lead < other.lead
+	}
 	if order := bytes.Compare(h.meter, other.meter); order != 0 {
 		return order < 0
 	}
@@ -149,6 +153,7 @@ func (m *merge[T]) refill(head *mergeHead[T]) error {
 	if piece != nil && err == nil {
 		head.piece, head.taken = piece, 0
 		head.meter, _, head.times = m.shape.header(piece)
+		head.lead = point.LeadKey(head.meter)
 	}
 	return err
 }

@@ -27,6 +27,7 @@ type Writer[T Raw] struct {
 	pending T     // rows that are not yet a chunk; with no rows, it still names the last meter
 	last    int64 // the time of the last row
 	chunk   record
+	row     []byte // the body of AddRow's chunk
 	chunks  *treeBuilder
 
 	guides *guidesBuilder // nil if the file will keep none
@@ -52,6 +53,9 @@ func (w *Writer[T]) Link() { w.hash = xxhash.New() }
 func (w *Writer[T]) WithoutGuides() {
 	w.guides.roster, w.guides.lasts, w.guides.chosen = nil, nil, true
 }
+
+// WithoutTotals makes the file keep no totals. It must be called before Add, and after any SetOverlap.
+func (w *Writer[T]) WithoutTotals() { w.totals = nil }
 
 // ExpectAtMost says that the file will have no more than so many rows. That changes none of its bytes, but lets the Writer stop
 // gathering totals as soon as they have too many cells to be kept.
@@ -98,6 +102,26 @@ func (w *Writer[T]) AddMeter(piece *T) error {
 		w.encode(piece)
 	}
 	return w.err
+}
+
+// AddRow is AddMeter for a meter with one row, given the values of its fields. It spares making columns of those. It adds nothing and
+// reports false if the row needs them, or Add would refuse it.
+func (w *Writer[T]) AddRow(meter []byte, partition uint32, time int64, fields point.FieldSet, values []point.Value) bool {
+	lastMeter, _, _ := w.shape.header(&w.pending)
+	fits := len(meter) <= point.MaxMeterLen && time < math.MaxInt64 && fields&^point.FirstFields(w.info.Fields) == 0 && w.info.Fields <= point.FieldSetSize
+	if w.err != nil || w.totals != nil || !fits || bytes.Compare(meter, lastMeter) <= 0 {
+		return false
+	}
+	var short bool
+	if w.row, short = column.AppendRow(w.row[:0], values); !short {
+		return false
+	}
+	w.cutChunk(meter, partition)
+	chunk := record{key: key{meter, time}, partition: partition, body: w.row}
+	chunk.setFields(fields, w.info.Fields)
+	w.count(1, time, time)
+	w.addChunk(&chunk, nil)
+	return true
 }
 
 // longChunk is the length from which a chunk's header costs little. A chunk ends when it is full, or when it is

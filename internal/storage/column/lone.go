@@ -3,6 +3,7 @@ package column
 import (
 	"math/bits"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
@@ -15,21 +16,48 @@ const (
 	loneLength = wordBits - loneHeadBits - escapeBits
 )
 
-// lone writes a column of one row, and reports false, having written nothing, if that is no short decimal.
-func (w *bitWriter) lone(column *Scaled) bool {
-	code := varint.Zigzag(column.Integers[0])
+// loneWord returns the bits of a column of one row, whose scale is at most plainScale. Their width is 0 if the number is too long.
+func loneWord(integer int64, scale uint64) (word uint64, width uint) {
+	code := varint.Zigzag(integer)
 	length := uint(bits.Len64(code))
-	if column.Scale == AsValues || length > loneLength {
-		return false
+	if length > loneLength {
+		return 0, 0
 	}
-	word, width := 1|uint64(column.Scale)<<1|min(uint64(length), mask(lengthBits))<<(1+plainScaleBits), uint(loneHeadBits)
+	word, width = 1|scale<<1|min(uint64(length), mask(lengthBits))<<(1+plainScaleBits), loneHeadBits
 	if uint64(length) >= mask(lengthBits) {
 		word, width = word|uint64(length)<<loneHeadBits, width+escapeBits
 	}
-	rest := max(length, 1) - 1
+	rest := (max(length, 1) - 1) % 64
+	return word | code&mask(rest)<<(width%64), width + rest + 1
+}
+
+// lone writes a column of one row, and reports false, having written nothing, if that is no short decimal.
+func (w *bitWriter) lone(column *Scaled) bool {
+	word, width := loneWord(column.Integers[0], uint64(column.Scale))
+	if column.Scale == AsValues || width == 0 {
+		return false
+	}
 	w.reserve(wordBits)
-	w.at, w.pending = store(w.out, w.at, w.pending, word|code&mask(rest)<<width, width+rest+1)
+	w.at, w.pending = store(w.out, w.at, w.pending, word, width)
 	return true
+}
+
+// AppendRow is AppendPoints for one row, given the value of each of its columns. It reports false unless all are short decimals.
+func AppendRow(dst []byte, values []point.Value) (_ []byte, ok bool) {
+	var w bitWriter
+	w.begin(dst)
+	w.reserve(rowBits + uint(len(values))*wordBits)
+	out := w.out
+	at, pending := store(out, w.at, 0, 0, rowBits)
+	for _, value := range values {
+		integer, scale := value.Parts()
+		word, width := loneWord(integer, scale)
+		if scale > plainScale || width == 0 {
+			return dst, false
+		}
+		at, pending = store(out, at, pending, word, width)
+	}
+	return out[:(at+7)/8], true
 }
 
 // lone reads a column of one row, and reports false, having read nothing, unless the writer's lone has written it.

@@ -77,6 +77,10 @@ func (p *Points) Extend(src *Points, from, to int) {
 			p.Columns[i].Integers, p.Columns[i].Scale = p.Columns[i].Integers[:0], src.Columns[i].Scale
 		}
 	}
+	if to-from == 1 && p.Fields == src.Fields {
+		p.appendRow(src, from)
+		return
+	}
 	for field := range (src.Fields &^ p.Fields).All() {
 		p.addField(field)
 	}
@@ -90,6 +94,18 @@ func (p *Points) Extend(src *Points, from, to int) {
 			coming = coming[1:]
 		}
 		fields &= fields - 1
+	}
+}
+
+// appendRow is Extend for one row with the same fields, as most late ones are.
+func (p *Points) appendRow(src *Points, row int) {
+	p.Times = append(p.Times, src.Times[row])
+	columns, coming := p.Columns, src.Columns[:len(p.Columns)]
+	for i := range columns {
+		c := &columns[i]
+		if c.Integers = append(c.Integers, coming[i].Integers[row]); c.Scale != coming[i].Scale {
+			c.unify(len(c.Integers)-1, coming[i].Scale)
+		}
 	}
 }
 
@@ -112,11 +128,7 @@ func (s *Scaled) appendMissing(rows int) {
 
 func (s *Scaled) extend(integers []int64, scale int) {
 	held := len(s.Integers)
-	if len(integers) == 1 { // This spares a call.
-		s.Integers = append(s.Integers, integers[0])
-	} else {
-		s.Integers = append(s.Integers, integers...)
-	}
+	s.Integers = append(s.Integers, integers...)
 	if scale != s.Scale {
 		s.unify(held, scale)
 	}

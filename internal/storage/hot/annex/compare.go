@@ -172,6 +172,9 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 	w := newRowWriter(&body, c.fields, int64(len(c.times)))
 	w.file.Link()
 	w.file.WithoutGuides() // A posting is small, and is soon merged.
+	if 2*len(c.meters) > len(c.times) {
+		w.file.WithoutTotals() // Its rows are mostly lone, and such rows seldom share enough cells.
+	}
 	origins := make([]Origin, len(c.places))
 	for at, i := range c.places {
 		origins[at] = b.origin(int(i))
@@ -191,7 +194,10 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 				b.Outcomes[c.places[at]], changed = outcome, changed || outcome == point.Stored
 			}
 			if changed {
-				w.addPoint(id, c.under[n], c.times[n], row, fieldsOf(row), prior, state.version, dates.column(c.times[n], prior, state))
+				posted, plain := dates.column(c.times[n], prior, state), prior == 0 && state.version == point.Version{}
+				if lone := plain && len(c.timesOf(m)) == 1; !lone || !w.addLone(id, c.under[n], c.times[n], row, posted) {
+					w.addPoint(id, c.under[n], c.times[n], row, fieldsOf(row), prior, state.version, posted)
+				}
 			}
 			if n%pauseRows == 0 {
 				c.job.Yield()

@@ -2,6 +2,7 @@ package annex
 
 import (
 	"bytes"
+	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -13,8 +14,8 @@ func sortPlaces(points *batch.Points, places []int32) {
 	for at, i := range places {
 		keys[at] = sortKey{point.LeadKey(points.Meter(int(i))), i}
 	}
-	s := sorter{points, make([]sortKey, len(keys)/2)}
-	s.sort(keys)
+	s := sorter{points, make([]sortKey, len(keys))}
+	s.deal(keys)
 	for at, k := range keys {
 		places[at] = k.place
 	}
@@ -44,6 +45,41 @@ func (s *sorter) less(a, b sortKey) bool {
 func (s *sorter) precedes(a, b sortKey) bool {
 	order := bytes.Compare(s.points.Meter(int(a.place)), s.points.Meter(int(b.place)))
 	return order < 0 || order == 0 && s.points.Times[a.place] < s.points.Times[b.place]
+}
+
+// dealFrom is the fewest keys that are worth dealing out.
+const dealFrom = 64
+
+// deal sorts keys by first dealing them out by the highest byte in which their leads differ. That mispredicts no branch, where each
+// comparison of scattered ids would half the time.
+func (s *sorter) deal(keys []sortKey) {
+	var differing uint64
+	for i := 1; len(keys) >= dealFrom && i < len(keys); i++ {
+		differing |= keys[i].lead ^ keys[0].lead
+	}
+	if differing == 0 {
+		s.sort(keys)
+		return
+	}
+	shift := (bits.Len64(differing) - 1) &^ 7 % 64
+	var ends [1 << 8]int32 // of each byte's keys, once they are dealt
+	for _, k := range keys {
+		ends[byte(k.lead>>shift)]++
+	}
+	for b, start := 0, int32(0); b < len(ends); b++ {
+		ends[b], start = start, start+ends[b]
+	}
+	for _, k := range s.spare[:copy(s.spare, keys)] {
+		end := &ends[byte(k.lead>>shift)]
+		keys[*end], *end = k, *end+1
+	}
+	start := int32(0)
+	for _, end := range &ends {
+		if end-start > 1 {
+			s.deal(keys[start:end])
+		}
+		start = end
+	}
 }
 
 func (s *sorter) sort(keys []sortKey) {

@@ -18,6 +18,7 @@ type rowWriter struct {
 	fields         int
 	rows           block.Columns // those of the last meter that the file has yet to get
 	one            block.Columns
+	lone           []point.Value
 	points, amends int64
 
 	// These are for a merge. doubled counts the rows that were posted as new points, though an earlier row has their point.
@@ -64,6 +65,28 @@ func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values 
 	if one != &w.rows {
 		w.add(one)
 	}
+}
+
+// addLone is addPoint for the only point of its meter, if an ordinary write has made that. It adds nothing and reports false if the
+// point is unusual.
+func (w *rowWriter) addLone(meter []byte, partition uint32, time int64, values []point.Value, posted int64) bool {
+	if w.fields > priorBits {
+		return false
+	}
+	w.flush(true)
+	lone, columns := w.lone[:0], point.FieldSet(0).With(postedColumn).With(priorColumn)<<w.fields
+	for field, value := range values {
+		if value != point.Missing {
+			lone, columns = append(lone, value), columns.With(field)
+		}
+	}
+	lone = append(lone, number(posted), number(0))
+	w.lone = lone
+	added := w.file.AddRow(meter, partition, time, columns, w.lone)
+	if added {
+		w.points++
+	}
+	return added
 }
 
 // add takes whole points. A later version of the last point replaces it, but keeps its prior fields, since those are the
@@ -200,13 +223,14 @@ func eachPausing(c point.Cursor[block.Columns], pause func() error, take func(*b
 type reposted struct {
 	point.Cursor[block.Columns]
 	file   *File
+	fields int // the file's
 	origin int64
 	latest int64 // see latestDate
 	out    block.Columns
 }
 
 func (f *File) reposted(origin, latest int64) *reposted {
-	return &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, origin: origin, latest: latest}
+	return &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, fields: f.Fields(), origin: origin, latest: latest}
 }
 
 var zeros [column.MaxRows]int64
@@ -216,15 +240,16 @@ func (r *reposted) Next() (*block.Columns, error) {
 	if in == nil {
 		return nil, err
 	}
-	fields, columns := r.file.Fields(), r.out.Columns[:0]
+	fields, columns := r.fields, r.out.Columns[:0]
 	columns = append(columns, in.Columns...)
-	if none := (column.Scaled{Integers: zeros[:len(in.Times)]}); hiddenBeside(fields) < mostHidden {
-		if !in.Fields.Has(fields + versionColumn) {
-			columns = slices.Insert(columns, len(columns)-1, none, none)
-		}
+	switch none, last := (column.Scaled{Integers: zeros[:len(in.Times)]}), len(columns)-1; {
+	case hiddenBeside(fields) == mostHidden:
+	case in.Fields.Has(fields + versionColumn):
 		columns = append(columns, none)
+	default:
+		columns = append(columns[:last], none, none, columns[last], none)
 	}
-	r.out = *in
+	r.out.Meter, r.out.Partition, r.out.Times = in.Meter, in.Partition, in.Times
 	r.out.Fields, r.out.Columns = in.Fields&point.FirstFields(fields), columns
 	posted := hiddenOf(&r.out)[postedColumn].Integers
 	for row, column := range posted {
