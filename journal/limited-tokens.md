@@ -13,6 +13,7 @@ A plain filter was the first guess, and is not enough. These are the ways in whi
 | `latest`, `meters`, `silent` | They take the labels at the range's end, so a meter that has just been won gave its last reading under the old retailer | The store checks the newest row against the meter's own time, and if it is outside, reads that meter again |
 | `voltage` | The whole range was judged | Only own windows count. The last own labels are tested, or a filter would tell where a customer went |
 | PromQL with a named label | It takes all rows of a meter that passes once | Rows outside own time are dropped first |
+| A plain selector in PromQL | Its sample vanished at the very time of the next retailer's first reading | The same |
 | `breaks` | A step across the switch has the other's reading as `before` | Both readings must be own |
 | Doubts and losses | Their bounds are others' ids and times | They are cut to the prefix, or widened to all that was asked |
 | `explain` | It counts scanned rows before the filter | 403 |

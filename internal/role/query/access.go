@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -77,16 +78,25 @@ func (r *roll) callOwn(history []labels.Row) bool {
 		}
 	}
 	r.labelled = !judged.Blank
-	for i := range history {
-		to := s.span.To
-		if i+1 < len(history) {
-			to = min(to, history[i+1].From)
-		}
-		if s.owns(&history[i]) {
-			r.addStay(judged, max(s.span.From, history[i].From), to)
-		}
+	for own := range s.ownTime(history) {
+		r.addStay(judged, own.From, own.To)
 	}
 	return r.settle()
+}
+
+// ownTime yields the parts of the survey's span in which a meter may be seen, in order.
+func (s *survey) ownTime(history []labels.Row) iter.Seq[point.Span] {
+	return func(yield func(point.Span) bool) {
+		for i := range history {
+			own := point.Span{From: max(s.span.From, history[i].From), To: s.span.To}
+			if i+1 < len(history) {
+				own.To = min(own.To, history[i+1].From)
+			}
+			if own.From < own.To && s.owns(&history[i]) && !yield(own) {
+				return
+			}
+		}
+	}
 }
 
 // ownNewest takes the place of chosen for a survey of newest rows that clipsStays. The source has one row for each meter.

@@ -24,6 +24,8 @@ type windowsPage struct {
 	// id is that of the meter in hand.
 	id     []byte
 	chosen bool
+	// own is its own time, if the reader is limited, some of the span is not, and a point there could end a current value.
+	own []point.Span
 	// points are its own, and part those of one of its series.
 	points, part windows.Series
 	// heldPoints is how many points of one meter the page has memory for.
@@ -70,8 +72,12 @@ func (w *windowsPage) add(rows *Rows) error {
 	if len(w.id) == 0 {
 		w.id = append(w.id, rows.Meter...)
 		w.points.Reset()
-		if w.chosen = w.roll.call(w.id, w.roll.Find(w.id)); w.roll.Err != nil {
+		s, history := w.req.survey, w.roll.Find(w.id)
+		if w.chosen, w.own = w.roll.call(w.id, history), w.own[:0]; w.roll.Err != nil {
 			return blameLabels(w.roll.Err)
+		}
+		if w.chosen && len(s.own) > 0 && w.Function == plan.Current && w.roll.stays[0].Span != s.span {
+			w.own = slices.AppendSeq(w.own, s.ownTime(history))
 		}
 	}
 	if !w.chosen {
@@ -107,6 +113,13 @@ func (w *windowsPage) endMeter() error {
 		if err := w.reread(); err != nil {
 			return err
 		}
+	}
+	if len(w.own) > 0 {
+		w.part.Reset()
+		for _, own := range w.own {
+			w.part.AddWithin(&w.points, own)
+		}
+		w.points, w.part = w.part, w.points
 	}
 	if away := w.absences.of(w.id); len(w.points.Times) > 0 && len(away) > 0 {
 		w.notePartials(away)
@@ -200,7 +213,7 @@ func currentIn(samples []windows.Sample, stays []stay) []windows.Sample {
 // newestSuffices reports whether the newest row has the field, and no other series of the meter needs a sample.
 func (w *windowsPage) newestSuffices() bool {
 	hasOneSeries := w.roll.stays[0].Span == w.req.survey.span
-	return len(w.points.Times) > 0 && (w.Function == plan.Current || hasOneSeries)
+	return len(w.points.Times) > 0 && (w.Function == plan.Current && len(w.own) == 0 || hasOneSeries)
 }
 
 // reread takes all the points of the meter in hand. If many meters need that, the page ends, and the next ones scan every point.

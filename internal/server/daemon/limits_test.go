@@ -89,6 +89,7 @@ func (l limited) variations(o operation) (targets []string) {
 		"query=load&match[]=load", `query=sum(sum_over_time(load[3h]))&match[]={tariff="secret"}`, "query=max by (tariff) (max_over_time(load[3h]))",
 		`query=topk(1, last_over_time(load{meter=~".*"}[3h]))&match[]=all = max(max_over_time(load[5h]))`, "query=load[3h]", "query=quantile_over_time(1, load[3h])",
 		`query=count(count_over_time({__name__=~".%2B",retailer!="R1"}[3h]))`, "query=max(max_over_time(load[1h]))&step=1h",
+		"query=sum(load)&lookback_delta=30m&time=" + l.at(1), "query=load&lookback_delta=30m&time=" + l.at(1),
 	} {
 		values, _ := url.ParseQuery(text)
 		for _, name := range []string{"by", "prefix", "explain", "limit"} {

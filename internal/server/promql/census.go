@@ -27,7 +27,7 @@ type census struct {
 // scanMeters calls more with each chosen meter and those of the chosen fields that it has, if any, until that returns false.
 func (e *Engine) scanMeters(ctx context.Context, q plan.Plan, c choice, notes *Notes, more func(meter, key string, fields []int) bool) error {
 	last := q.Where(c.tests...).Reduced(plan.Last{})
-	if len(c.tests) > 0 {
+	if len(c.tests) > 0 || c.confined {
 		last.Wanted = 0 // Nothing says how far the stores must look.
 	}
 	answer, err := e.reader.Run(ctx, last)

@@ -122,7 +122,7 @@ func (e *Engine) checkExpr(ctx context.Context, r *Request) (warnings []string, 
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	r.parsed = &expr
-	r.naming, warnings, err = e.name(namesIn(expr))
+	r.naming, warnings, err = e.name(ctx, namesIn(expr))
 	return warnings, err
 }
 

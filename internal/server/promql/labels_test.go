@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -41,6 +42,8 @@ type network struct {
 	points []querytest.Point
 	labels []querytest.LabelRow
 	rng    *rand.Rand
+	// access limits the engine's reader.
+	access plan.Access
 }
 
 func newNetwork(seed uint64) *network {
@@ -184,10 +187,11 @@ func (n *network) check(t *testing.T, r Request) {
 		use := func(result parser.Value, _ Notes) { got = samplesOf(result) }
 		n.engine.pushesDown, n.engine.batchSamples = way == "stores", 100
 		var err error
+		ctx := query.WithAccess(t.Context(), n.access)
 		if r.cold = true; way != "batches" {
-			err = n.engine.Evaluate(t.Context(), r, use)
-		} else if _, err = n.engine.checkExpr(t.Context(), &r); err == nil {
-			if err = n.engine.evaluateInParts(t.Context(), r, errTooManySamples, use); isTooLarge(err) {
+			err = n.engine.Evaluate(ctx, r, use)
+		} else if _, err = n.engine.checkExpr(ctx, &r); err == nil {
+			if err = n.engine.evaluateInParts(ctx, r, errTooManySamples, use); isTooLarge(err) {
 				continue // It has no parts.
 			}
 		}
@@ -224,6 +228,29 @@ func TestFiguresOfWholeColdBucketsHaveTheLabelsOfTheirTime(t *testing.T) {
 			n.Current.Clock.Time = n.rng.Int64N(2)*hour/2 + int64(n.Current.Settings.HotRetention)
 			r := []Request{every(0, 0, 60*n.rng.Int64N(60)), every(3*time.Minute, 600, 3700)}[n.rng.IntN(2)]
 			r.Expr = n.someExpression("present", "count", "min", "max", "sum", "avg")
+			n.check(t, r)
+		}
+	}
+}
+
+func TestALimitedReaderGetsWhatPrometheusMakesOfItsOwnPoints(t *testing.T) {
+	for seed := range uint64(suite.Of(6, 60)) {
+		n, functions := newNetwork(seed), []string{"present", "count", "min", "max", "sum", "avg"}
+		n.access = []plan.Access{
+			{Labels: []plan.Test{plan.Is("feeder", "F1", "F2")}}, {Prefix: "north/"}, {Prefix: "n", Labels: []plan.Test{plan.Is("region", "north")}},
+		}[seed%3]
+		n.points = slices.DeleteFunc(slices.Clone(n.points), func(p querytest.Point) bool {
+			return !strings.HasPrefix(p.Meter, n.access.Prefix) || !n.access.Owns(labelNames, append(querytest.LabelsAt(n.labels, p.Meter, p.Time), "", ""))
+		})
+		if seed/3%2 == 0 {
+			functions = append(functions, "", "", "", "last", "stddev")
+		} else {
+			n.SetTiers(querytest.Tiers{ColdBelow: hour / 2})
+			n.Current.Clock.Time = hour/2 + int64(n.Current.Settings.HotRetention)
+		}
+		for range 30 {
+			r := []Request{every(0, 0, 60*n.rng.Int64N(60)), every(3*time.Minute, 600, 3700)}[n.rng.IntN(2)]
+			r.Expr = n.someExpression(functions...)
 			n.check(t, r)
 		}
 	}

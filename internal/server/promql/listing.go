@@ -46,7 +46,7 @@ func (e *Engine) choices(ctx context.Context, l Listing, more ...string) (choice
 	if len(sets) == 0 {
 		sets = [][]*labels.Matcher{nil}
 	}
-	n, warnings, err := e.name(append(namesOf(slices.Concat(sets...)), more...))
+	n, warnings, err := e.name(ctx, append(namesOf(slices.Concat(sets...)), more...))
 	if err != nil {
 		return nil, n, err
 	}

@@ -161,7 +161,7 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 // open lets the stores reduce wide cells. A summary cannot stand for a cell's last point, nor for a part of its bucket, and raw
 // points that are kept in the cold tier are more exact than its summaries.
 func (l *loader) open(ctx context.Context, q plan.Plan) (err error) {
-	pooled := l.pooled && l.choice.canPool() && !query.AccessOf(ctx).ByLabels() && (l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
+	pooled := l.pooled && l.choice.canPool() && (l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
 	// The stores' totals make most pooled reads short, however many meters they cover.
 	q.RefuseBulk = !pooled && !l.request.bulk
 	cells := plan.Group{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: !pooled}

@@ -36,15 +36,20 @@ type choice struct {
 	labelled []*labels.Matcher
 	// tests let the stores leave out what the filters and those refuse.
 	tests []plan.Test
+	// confined is the naming's.
+	confined bool
 }
 
 // canPool reports whether the stores can add up all that is chosen, without a look at each meter.
-func (c choice) canPool() bool { return c.exact && len(c.labelled) == 0 && len(c.fields) == 1 }
+func (c choice) canPool() bool {
+	return c.exact && len(c.labelled) == 0 && !c.confined && len(c.fields) == 1
+}
 
 // choose gives the stores a test of ids only once they all know such tests. The filters are applied again anyway.
 func (e *Engine) choose(n naming, matchers []*labels.Matcher) choice {
 	view := e.reader.View()
 	c := choose(view.Settings.Fields, n, matchers)
+	c.confined = n.confined
 	for _, m := range c.labelled {
 		c.tests = append(c.tests, testOf(m.Name, m))
 	}

@@ -1,6 +1,7 @@
 package promql
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,10 +24,13 @@ type naming struct {
 	labels []string
 	// tag is the cluster's meter tag, if the query uses that for the meter.
 	tag string
+	// confined is set if the reader's token tests labels too, which no series shows.
+	confined bool
 }
 
 // name returns the naming of a query that uses some names, and a warning if one of them means nothing.
-func (e *Engine) name(names []string) (n naming, warnings []string, _ error) {
+func (e *Engine) name(ctx context.Context, names []string) (n naming, warnings []string, _ error) {
+	n.confined = query.AccessOf(ctx).ByLabels()
 	tag := e.reader.View().Settings.MeterTag
 	if tag != MeterLabel && slices.Contains(names, tag) {
 		n.tag = tag

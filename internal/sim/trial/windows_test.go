@@ -49,13 +49,13 @@ func (g *grid) feederAt(p querytest.Point) string {
 	return strings.Join(querytest.LabelsAt(g.rows, p.Meter, p.Time), "")
 }
 
-// samplesOf works out each series' windows from the points, which are in order.
-func (g *grid) samplesOf(w plan.Windows, chooses func(meter, feeder string) bool) map[sampleKey]float64 {
+// samplesOf works out each series' windows from the points, which are in order. For a limited reader, the others do not exist.
+func (g *grid) samplesOf(w plan.Windows, limited bool, chooses func(meter, feeder string) bool) map[sampleKey]float64 {
 	samples := map[sampleKey]float64{}
 	for window := range w.Count {
 		end, values, current := w.End(window), map[sampleKey][]float64{}, map[string]sampleKey{}
 		for _, p := range g.points {
-			if key := (sampleKey{p.Meter, g.feederAt(p), end}); end-int64(w.Reach) < p.Time && p.Time <= end {
+			if key := (sampleKey{p.Meter, g.feederAt(p), end}); end-int64(w.Reach) < p.Time && p.Time <= end && (!limited || chooses(key.meter, key.feeder)) {
 				values[key], current[p.Meter] = append(values[key], p.Values[w.Field].Float()), key
 			}
 		}
@@ -79,7 +79,7 @@ func (g *grid) checkWindows() (answered bool) {
 	w.First = g.Now() - int64(w.Count-1)*int64(w.Step)
 	p = p.Grouped(plan.Group{ByMeter: g.Chance(0.5), By: []string{"feeder"}}, w)
 	want := map[sampleKey]float64{}
-	for key, sample := range g.samplesOf(w, chooses) {
+	for key, sample := range g.samplesOf(w, p.Access.IsLimited(), chooses) {
 		if !p.ByMeter {
 			key.meter = ""
 		}
