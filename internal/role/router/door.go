@@ -41,7 +41,6 @@ type door struct {
 	wanted   [classes][]*lane // those that they wait for
 	laggards [classes]int     // how many lanes lag
 	refused  refusedParts
-	flood    flood
 	looking  bool // a task is about to look through them
 }
 
@@ -98,7 +97,7 @@ func (d *door) try(w *waiter, passed []posting, now time.Duration) []posting {
 			blocked[d.companyOf(p, now)] = true
 		}
 	}
-	staysWhole := (w.repeat || d.flood.lasts(now)) && (blocked[usual] || blocked[laggard])
+	staysWhole := w.repeat && (blocked[usual] || blocked[laggard])
 	before := len(passed)
 	w.postings, passed = takeOut(w.postings, passed, func(p posting) bool {
 		if blocked == [companies]bool{} || staysWhole {

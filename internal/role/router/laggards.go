@@ -55,7 +55,7 @@ const (
 
 func (d *door) companyOf(p posting, now time.Duration) company {
 	switch c := p.first.class; {
-	case p.to.demands[c].lags && !d.flood.lasts(now) && 2*d.laggards[c] < len(d.router.layout.Load().serving):
+	case p.to.demands[c].lags && 2*d.laggards[c] < len(d.router.layout.Load().serving):
 		return laggard
 	case p.to.isSilent(now):
 		return silent
@@ -68,12 +68,8 @@ func (d *door) findLaggards(lanes []*lane, now time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.laggards = [classes]int{}
-	short := 0
 	for _, l := range lanes {
 		failover := l.muteness.note(l.isSilent(now))
-		if !l.isSilent(now) && (!l.bears(live, allCharged) || !l.bears(backfill, allCharged)) {
-			short++
-		}
 		for c := range classes {
 			demand := &l.demands[c]
 			demand.lack -= demand.lack / lagMemory
@@ -86,31 +82,4 @@ func (d *door) findLaggards(lanes []*lane, now time.Duration) {
 			}
 		}
 	}
-	d.flood.note(2*short > len(d.router.layout.Load().serving) && d.router.queue.refusedWithin(floodRefusals, now), now)
 }
-
-// When all groups are offered too much, one is still the slowest. While it holds the others up, they look as if they had time to spare.
-// Only letting them go ahead shows that they have none. That wastes their work, so what it shows is believed for a while.
-const (
-	// A flood is when most groups lack credit and the queue has refused a write within floodRefusals, in floodFrom of about the last
-	// floodMemory beats. It is taken to go on for floodLasts.
-	floodFrom, floodMemory    = 0.5, 6
-	floodRefusals, floodLasts = 5 * rpc.BeatLength, 4 * time.Second
-)
-
-// A flood is an overload of most groups, in which no part of a request goes ahead.
-type flood struct {
-	level float64 // the part of the last beats that showed one
-	until time.Duration
-}
-
-func (f *flood) note(shows bool, now time.Duration) {
-	if f.level -= f.level / floodMemory; shows {
-		f.level += 1.0 / floodMemory
-	}
-	if f.level > floodFrom {
-		f.until = now + floodLasts
-	}
-}
-
-func (f *flood) lasts(now time.Duration) bool { return f.until != 0 && now < f.until }

@@ -64,9 +64,13 @@ func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), for
 // setCredit takes a leader's grant, which is meant for batch.CreditSpan in flight. Too few points to go off the beat also wait for
 // the step, so the lane allows for that. It needs the lock.
 func (l *lane) setCredit(granted int) {
-	step := max(time.Duration(l.router.step.Load()), time.Duration(l.pace-1)*longStep)
-	waiting := int64(granted) * int64(min(step, longStep)) / int64(batch.CreditSpan)
+	waiting := int64(granted) * int64(min(l.step(), longStep)) / int64(batch.CreditSpan)
 	l.credit.Store(int64(granted) + min(waiting, leastPressing))
+}
+
+// step returns the time from one of the lane's sendings to the next. It needs the lock.
+func (l *lane) step() time.Duration {
+	return max(time.Duration(l.router.step.Load()), time.Duration(l.pace-1)*longStep)
 }
 
 func (l *lane) isSilent(now time.Duration) bool {

@@ -3,6 +3,8 @@ package router
 import (
 	"slices"
 	"sort"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // Any group is held up now and then, as when its host takes the core away. If a request needed the credit of all its groups at one
@@ -15,6 +17,8 @@ const (
 	atEase, allCharged, fullLine = 0.5, 1, 3
 	// A request joins lines only if one in leastWithCredit of its lanes has none.
 	leastWithCredit = 4
+	// A lane spends its credit in spentIn beats at the soonest. A longStep is nearly that anyway.
+	spentIn = 3
 )
 
 // allowance returns how many points of a class may be charged to the credit. They may overdraw that, so any size gets through.
@@ -61,11 +65,17 @@ func (l *lane) offer(p *parcel) {
 	l.line[p.class] = slices.Insert(line, i, p)
 }
 
+// fillsStep reports whether the lane has gathered a step's part of its credit. If one call took all of that, the group would be swamped
+// and idle by turns. Many points do not wait for the step, and so overlap by themselves. It needs the lock.
+func (l *lane) fillsStep() bool {
+	return l.step() == rpc.BeatLength && l.points < leastPressing && int64(l.points) > l.credit.Load()/spentIn
+}
+
 // advanceLine gathers the parcels for which there is credit. It needs the lock.
 func (l *lane) advanceLine() {
 	for c := range classes {
 		served := 0
-		for ; served < len(l.line[c]) && l.hasCredit(c, allCharged); served++ {
+		for ; served < len(l.line[c]) && l.hasCredit(c, allCharged) && !l.fillsStep(); served++ {
 			l.gather(l.line[c][served])
 		}
 		l.line[c] = slices.Delete(l.line[c], 0, served)

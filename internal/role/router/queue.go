@@ -37,7 +37,6 @@ type queue struct {
 	memory       [classes]int64 // of the bodies that wait
 	claiming     int            // workers that are in Claim
 	excusedAt    time.Duration  // no wait counts from before this
-	refusedAt    time.Duration  // when a write last waited in vain. Only the router's task uses it
 }
 
 // A crew is the writes of one size that wait, and the tasks that parse them.
@@ -271,13 +270,8 @@ func (q *queue) sweep(now time.Duration, failover bool) {
 	q.staffLocked()
 	q.mu.Unlock()
 	for _, w := range refused {
-		q.refusedAt = now
 		q.router.answer(w, q.router.Shed(point.Overloaded, cmp.Or(q.router.whyShut(w.class), RouterBehind)))
 	}
-}
-
-func (q *queue) refusedWithin(last, now time.Duration) bool {
-	return q.refusedAt != 0 && now-q.refusedAt < last
 }
 
 // takeOut moves the items that pass a test from one list to the end of another.
