@@ -25,6 +25,7 @@ def main(name: str, address: str, factor: str = "1") -> None:
     assert CDLL(None).unshare(CLONE_NEWNET) == 0, "this needs root"
     inner = device(name, "link set lo up", f"addr add {address}/32 dev {name}", f"route add default dev {name}")
     print("ready", flush=True)
+    os.nice(-10)  # as those machines run theirs
     paid = time.thread_time_ns()
     while True:
         for source in select.select([outer, inner], [], [])[0]:
