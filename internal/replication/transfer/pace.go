@@ -56,6 +56,7 @@ func (p *Pace) write(w *disk.SealedWriter, chunk []byte, priority Priority, with
 		sched.Sleep(p.Runtime, wait)
 	}
 	job := p.Scheduler.Begin(priorityRules[priority].class, max(within, -mostOverdue))
+	job.AwaitTraffic(len(chunk)) // It has come, but the next is asked for only afterwards.
 	_, err := w.Write(chunk)
 	job.End()
 	if err != nil {
@@ -77,7 +78,7 @@ func (p *Pace) hold(urgent bool) time.Duration {
 		priority = Urgent
 	}
 	job := p.Scheduler.Begin(admit.CatchUp, priorityRules[priority].grace)
-	job.AwaitSending(ChunkBytes)
+	job.AwaitTraffic(ChunkBytes)
 	job.End()
 	return p.Runtime.Elapsed() - began
 }

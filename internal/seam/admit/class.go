@@ -56,6 +56,7 @@ type queue struct {
 	used    time.Duration
 	// virtual grows with the time that the class uses, and the faster the less it weighs. The lowest goes first.
 	virtual time.Duration
+	traffic traffic
 }
 
 func (q *queue) weight(now time.Duration) float64 {

@@ -101,8 +101,8 @@ func (l *ledger) countSpare(now time.Duration) {
 	idled := idle - l.idle
 	average(&l.spare, idled+l.yieldable+l.sent, spareSpan)
 	average(&l.spareNow, idled+l.vacant+l.sent, nowSpan)
-	average(&l.unsent, idled+l.vacant, sendingSpan)
-	average(&l.liveShare, l.live-l.liveThen, sendingSpan)
+	average(&l.unsent, idled+l.vacant, trafficSpan)
+	average(&l.liveShare, l.live-l.liveThen, trafficSpan)
 	average(&l.unused, idled+l.reading, spareSpan)
 	average(&l.usuallyUnused, idled+l.reading, usualSpan)
 	l.liveThen, l.reading = l.live, 0

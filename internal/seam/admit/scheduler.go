@@ -38,8 +38,6 @@ type Scheduler struct {
 	queues   [Classes]queue
 	running  []*Job
 	watchers int // the waiting Jobs that will wake when a lease ends
-	// sentUntil is when all that Jobs have sent is paid for.
-	sentUntil time.Duration
 }
 
 // NewScheduler returns the Scheduler of a process.
@@ -48,7 +46,7 @@ func NewScheduler(rt sched.Runtime, machine Machine) *Scheduler {
 	s := &Scheduler{rt: rt, machine: machine}
 	s.ledger.open(&s.machine, rt.Elapsed())
 	for class := range Classes {
-		s.queues[class].class = class
+		s.queues[class].class, s.queues[class].traffic.turn = class, NewBudget(rt, "traffic", 1)
 	}
 	return s
 }
@@ -170,9 +168,15 @@ func (s *Scheduler) weight(q *queue, now time.Duration) float64 {
 	return q.weight(now) * (1 + gained/liveWeight)
 }
 
-func (s *Scheduler) bill(q *queue, cost time.Duration, vacant bool, now time.Duration) {
+// charge counts some time against a class's share.
+func (s *Scheduler) charge(q *queue, cost, now time.Duration) {
 	q.used += cost
 	q.virtual += time.Duration(float64(cost) * liveWeight / s.weight(q, now))
+}
+
+// bill is charge for time that the process has used itself.
+func (s *Scheduler) bill(q *queue, cost time.Duration, vacant bool, now time.Duration) {
+	s.charge(q, cost, now)
 	// Short queries and flushes follow the load closely, and cannot be put off.
 	canWait := q.class != Query && q.class != Flush && q.arrears(now) == 0
 	s.ledger.bill(cost, vacant && q.class != Query, canWait)

@@ -224,7 +224,7 @@ func TestBytesForAPeerThatCatchesUpTakeSpareTimeOrTheirFloor(t *testing.T) {
 			c.p.Go(func() {
 				for {
 					j := c.Begin(admit.CatchUp, time.Hour)
-					j.AwaitSending(256 << 10)
+					j.AwaitTraffic(256 << 10)
 					j.End()
 					c.p.Charge(1500 * time.Microsecond) // as the network does
 				}

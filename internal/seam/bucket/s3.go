@@ -48,6 +48,9 @@ var (
 
 // S3 is a bucket of a cold-store or of any service that speaks Amazon's S3 protocol.
 type S3 struct {
+	// AwaitUpload, if set, is called before each piece of a large upload goes. It must be set before any.
+	AwaitUpload func(bytes int)
+
 	core   *minio.Core
 	bucket string
 	folder string // in front of every name; empty, or ending in a slash
@@ -179,7 +182,7 @@ func (s *S3) put(wanted context.Context, name string, data io.Reader, size int64
 		return s.describe("put", name, err)
 	}
 	options.DisableContentSha256, options.DisableMultipart = true, true
-	options.Progress = uploaded{ctx, &s.pacer}
+	options.Progress = uploaded{ctx, &s.pacer, s.AwaitUpload}
 	began := time.Now()
 	return s.describe("put", name, patiently(ctx, func() error {
 		if size >= PlacedUpload && time.Since(began) < uploadPatience {

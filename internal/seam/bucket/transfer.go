@@ -66,12 +66,16 @@ func (t *transfer) fill(p []byte, body io.Reader) (got int, err error) {
 type uploaded struct {
 	*transfer
 	pacer *pacer
+	await func(bytes int) // may be nil
 }
 
 func (u uploaded) Read(p []byte) (int, error) {
 	// A small object, such as a manifest, waits for no large one. Its own answer paces it.
 	if u.size > minWindow {
 		u.pacer.admit(len(p))
+	}
+	if u.size >= LargeUpload && u.await != nil {
+		u.await(len(p))
 	}
 	u.advance(len(p), min(u.size, maxBuffered))
 	return len(p), nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
@@ -37,11 +38,16 @@ func (p *process) openBucket(url string) (service, error) {
 	return p.openS3(url)
 }
 
-func (p *process) openS3(url string) (*bucket.S3, error) {
+func (p *process) openS3(url string) (client *bucket.S3, err error) {
 	if p.guard.Credentials == nil {
-		return bucket.OpenS3(url, nil)
+		client, err = bucket.OpenS3(url, nil)
+	} else {
+		client, err = bucket.OpenVetted(url, p.guard.Credentials.Roots, p.vetColdStore)
 	}
-	return bucket.OpenVetted(url, p.guard.Credentials.Roots, p.vetColdStore)
+	if err == nil {
+		client.AwaitUpload = func(bytes int) { p.scheduler.Load().AwaitTraffic(admit.Upkeep, bytes) }
+	}
+	return client, err
 }
 
 // vetColdStore checks the role and revocation of a cold store's certificate, if the cluster's own

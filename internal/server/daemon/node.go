@@ -86,6 +86,7 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	if err != nil {
 		return err
 	}
+	p.scheduler.Store(n.Agent.Scheduler)
 	if n.Store != nil {
 		go keepReserve(config.ReserveBytes, n.Host.Scheduler)
 	}

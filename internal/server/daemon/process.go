@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
@@ -67,6 +68,7 @@ type process struct {
 	reader        *query.Reader // see readerOf
 	proving       sync.Mutex    // its trials of a bucket share one object
 	bucketProblem atomic.Pointer[cluster.Problem]
+	scheduler     atomic.Pointer[admit.Scheduler] // nil until the node has started
 }
 
 // openProcess checks that the addresses are safe to listen on, and takes the folder.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -30,7 +31,10 @@ func (l *Labour) copyObjects(source bucket.Bucket, original, copied File, procee
 	c := &copying{labour: l, file: copied, proceed: proceed}
 	for index := int64(0); index*StripeBytes < original.Size && err == nil; index++ {
 		data := c.buffer()
-		err = c.send(data, func() error { return BlameBucket(source.ReadAt(original.Stripe(index), data, 0)) })
+		err = c.send(data, func() error {
+			l.scheduler.AwaitTraffic(admit.Upkeep, len(data))
+			return BlameBucket(source.ReadAt(original.Stripe(index), data, 0))
+		})
 	}
 	return cmp.Or(err, c.await(0))
 }

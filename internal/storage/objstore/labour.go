@@ -16,7 +16,8 @@ import (
 // the bucket outside that time. It is for one task.
 type Labour struct {
 	*Store
-	Job *admit.Job // nil lets it run at once
+	Job       *admit.Job // nil lets it run at once
+	scheduler *admit.Scheduler
 	// Meanwhile, if set, is called after each wait, and outside the slices too. It is for a duty of the task that long work would put off.
 	Meanwhile func()
 	// New, if set, keeps its uploads from replacing any object.
@@ -27,7 +28,7 @@ type Labour struct {
 
 // Labour runs work in the time that a scheduler gives. The work is overdue after within.
 func (t *Store) Labour(scheduler *admit.Scheduler, within time.Duration, work func(*Labour) error) error {
-	l := &Labour{Store: t, Job: scheduler.Begin(admit.Upkeep, within)}
+	l := &Labour{Store: t, Job: scheduler.Begin(admit.Upkeep, within), scheduler: scheduler}
 	defer l.Job.End()
 	return work(l)
 }
@@ -86,7 +87,10 @@ type labourReader struct {
 }
 
 func (r labourReader) ReadAt(name string, p []byte, offset int64) error {
-	return r.labour.Aside(func() error { return r.Bucket.ReadAt(name, p, offset) })
+	return r.labour.Aside(func() error {
+		r.labour.scheduler.AwaitTraffic(admit.Upkeep, len(p))
+		return r.Bucket.ReadAt(name, p, offset)
+	})
 }
 
 // ReadAhead is that of the Store, with its waits set aside.
@@ -100,4 +104,6 @@ func (l *Labour) ReadAhead(bytes int) block.ReadAhead {
 }
 
 // In returns the same piece of work on the bucket of another Store.
-func (l *Labour) In(other *Store) *Labour { return &Labour{Store: other, Job: l.Job} }
+func (l *Labour) In(other *Store) *Labour {
+	return &Labour{Store: other, Job: l.Job, scheduler: l.scheduler}
+}
