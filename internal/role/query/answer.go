@@ -75,6 +75,7 @@ type Answer struct {
 	grain      int64
 	unfinished int // how many streams had more to fetch after their first pages
 	held       memory
+	opening    opening
 	// job is set while a large answer is read, and work counts the rows since it last yielded.
 	job  *admit.Job
 	work int

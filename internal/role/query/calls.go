@@ -50,7 +50,7 @@ type openCall struct {
 // place for it. A store that is only busy is waited for as long as the query may take.
 func (c *calls) page(group timeline.GroupID, s priority, request []byte, query sched.Deadline) (reply []byte, took time.Duration, err error) {
 	call, l, asked := openCall{group, c.rt.Rand()}, callClass{group, s.class}, askee{group, s.needsBucket()}
-	c.silences.called(asked, c.rt.Elapsed())
+	c.standings.add(asked, standing{open: 1})
 	queued := false
 	noteQueued := func() {
 		if !queued {
@@ -60,7 +60,7 @@ func (c *calls) page(group timeline.GroupID, s priority, request []byte, query s
 	}
 	defer func() {
 		code := rpc.CodeOf(err)
-		c.silences.returned(asked, code != rpc.Unavailable && code != rpc.Overloaded)
+		c.standings.add(asked, standing{open: -1, answered: flag(code != rpc.Unavailable && code != rpc.Overloaded, 1)})
 		if queued {
 			c.countQueued(asked, -1)
 		}
@@ -79,7 +79,7 @@ func (c *calls) page(group timeline.GroupID, s priority, request []byte, query s
 
 func (c *calls) countQueued(group askee, calls int) {
 	c.queued.Add(int64(calls))
-	c.silences.countQueued(group, calls)
+	c.standings.add(group, standing{queued: calls})
 }
 
 // firstSilence returns how long a group may take to show that it has a call.

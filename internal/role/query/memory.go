@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -123,10 +124,14 @@ func (a *Answer) beginIn(from *share, bytes int, p *patience) error {
 	return nil
 }
 
-// beginSmall takes the memory for the first pages of n streams.
-func (a *Answer) beginSmall(n, pageBytes int, size size) error {
+// beginSmall takes the memory for the first pages of some groups.
+func (a *Answer) beginSmall(groups []timeline.GroupID, pageBytes int, size size) error {
+	n, share := len(groups), a.shareFor(size)
 	bytes := a.streamBytes(n, n*pageBytes) + a.runBytes()
-	if err := a.beginIn(a.shareFor(size), bytes+spareBytes, a.inTurn(&a.shareFor(size).progress)); err != nil {
+	if err := a.awaitOpening(share, bytes+spareBytes, groups); err != nil {
+		return err
+	}
+	if err := a.beginIn(share, bytes+spareBytes, a.inTurn(&share.progress)); err != nil {
 		return err
 	}
 	a.held.streams = bytes
@@ -135,17 +140,21 @@ func (a *Answer) beginSmall(n, pageBytes int, size size) error {
 	return a.Reserve(bytes)
 }
 
+// largePageBytes returns the memory for pages with which a large answer of n streams begins.
+func largePageBytes(n int) int { return 2*maxPageBytes + 4*n*leastPageBytes }
+
+func (a *Answer) largeBytes(n int) int { return a.streamBytes(n, largePageBytes(n)) + a.runBytes() }
+
 // becomeLarge takes the memory for a large answer of n streams, in place of any small memory.
 func (a *Answer) becomeLarge(n int, size size, p *patience) error {
-	pages := 2*maxPageBytes + 4*n*leastPageBytes
-	h, bytes := &a.held, a.streamBytes(n, pages)+a.runBytes()
+	h, bytes := &a.held, a.largeBytes(n)
 	if err := a.beginIn(a.shareFor(size), bytes+spareBytes+h.expected, p); err != nil {
 		return err
 	}
 	more := bytes - h.streams
 	h.streams, a.large = bytes, true
 	a.reader.shares.borrowers.Add(1)
-	a.fetcher.enlarge(pages)
+	a.fetcher.enlarge(largePageBytes(n))
 	return a.Reserve(more)
 }
 

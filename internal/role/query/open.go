@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -207,21 +208,15 @@ func (a *Answer) start(req request, q plan.Plan) ([]*stream, error) {
 	if len(groups) == 0 {
 		return nil, nil
 	}
-	if err := a.awaitGroups(groups); err != nil {
+	defer func() { a.opening.giveBack() }()
+	if err := a.admit(&req, groups, q); err != nil {
 		return nil, err
-	}
-	if err := a.admit(&req, len(groups), q); err != nil {
-		return nil, err
-	}
-	if !a.large {
-		a.reader.silences.hold(a.held.start)
-		defer a.reader.silences.hold(-a.held.start)
 	}
 	return a.firstPages(req, groups)
 }
 
 // admit takes the memory with which the answer begins, and sets the limits of its first pages.
-func (a *Answer) admit(req *request, groups int, q plan.Plan) error {
+func (a *Answer) admit(req *request, groups []timeline.GroupID, q plan.Plan) error {
 	size, scanned := small, req.sel
 	if a.IsFeed() {
 		scanned.From = req.posted.From
@@ -234,10 +229,14 @@ func (a *Answer) admit(req *request, groups int, q plan.Plan) error {
 	}
 	req.work, a.held.expected = smallWork, q.Memory
 	if size >= middling {
-		req.pageBytes = min(a.reader.pageBytes, max(leastPageBytes, firstWindow/groups))
-		return a.becomeLarge(groups, size, a.inTurn(&a.shareFor(size).progress))
+		req.pageBytes = min(a.reader.pageBytes, max(leastPageBytes, firstWindow/len(groups)))
+		share := a.shareFor(size)
+		if err := a.awaitOpening(share, a.largeBytes(len(groups))+spareBytes+q.Memory, groups); err != nil {
+			return err
+		}
+		return a.becomeLarge(len(groups), size, a.inTurn(&share.progress))
 	}
-	req.pageBytes = min(a.reader.pageBytes, smallPageBytes, max(minPageBytes, maxPageBytes/groups))
+	req.pageBytes = min(a.reader.pageBytes, smallPageBytes, max(minPageBytes, maxPageBytes/len(groups)))
 	if a.few {
 		req.pageBytes = min(req.pageBytes, q.Wanted*wantedRowBytes)
 	}
@@ -312,17 +311,12 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 	return nil
 }
 
-// widen makes the answer large, because some of its streams are unfinished after their first pages. It keeps those
-// pages while it waits for memory, unless waiting queries hold too much of what small ones need. It then fails with errOutgrown.
+// widen makes the answer large, because some of its streams are unfinished after their first pages. If it would have to wait for
+// that, with what small queries need in hand, it fails with errOutgrown.
 func (a *Answer) widen(streams, unfinished int) error {
 	if !a.large {
-		patience := a.inTurn(&a.shareFor(middling).progress)
-		mayWait := a.reader.silences.hold(a.held.start)
-		defer a.reader.silences.hold(-a.held.start)
-		if !mayWait {
-			patience.by = sched.After(a.reader.rt, 0)
-		}
-		if err := a.becomeLarge(streams, middling, patience); err != nil && !a.large && !mayWait {
+		err := a.becomeLarge(streams, middling, &patience{by: sched.After(a.reader.rt, 0), progress: new(atomic.Int64)})
+		if err != nil && !a.large {
 			return errOutgrown
 		} else if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -92,6 +94,48 @@ func TestNoQueryFailsOnAStoreThatIsFarBehindAndWaitingCostsItLittle(t *testing.T
 			}
 		})
 	}
+}
+
+func TestThousandsOfQueriesForAGroupThatIsFarBehindHoldUpNoneForAnother(t *testing.T) {
+	for token, ctx := range map[string]context.Context{"no token": t.Context(), "one token": query.WithOwner(t.Context(), "grafana")} {
+		c := fleet(2)
+		simulated(t, c, func(w *sim.World, _ *query.Reader) {
+			reader, answered := query.NewReader(w, trickling{c, w, new(time.Duration)}), 0
+			for range 5000 {
+				w.Go(func() {
+					if _, err := countRows(reader.Run(ctx, oneMeter("m0007"))); err != nil {
+						t.Error(err)
+					}
+					answered++
+				})
+			}
+			for _, pause := range []time.Duration{time.Millisecond, time.Second, 2 * time.Second} {
+				w.Sleep(pause)
+				began := w.Elapsed()
+				if _, err := countRows(reader.Run(ctx, oneMeter("m1007"))); err != nil || w.Elapsed() > began || answered > 4000 {
+					t.Errorf("with %s, a query for the other group took %v, and came after %d: %v", token, w.Elapsed()-began, answered, err)
+				}
+			}
+			if w.Sleep(3 * time.Second); answered != 5000 {
+				t.Errorf("%d queries were answered", answered)
+			}
+		})
+	}
+}
+
+// trickling is a cluster whose first group makes a page in each millisecond.
+type trickling struct {
+	*querytest.Cluster
+	rt   sched.Runtime
+	last *time.Duration
+}
+
+func (s trickling) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if now := s.rt.Elapsed(); group == 1 {
+		*s.last = max(*s.last, now) + time.Millisecond
+		sched.Sleep(s.rt, *s.last-now)
+	}
+	return s.Cluster.CallGroup(group, kind, timeout, body...)
 }
 
 func TestSmallQueriesThatAllTurnOutLargeAreAllAnswered(t *testing.T) {

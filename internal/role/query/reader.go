@@ -46,7 +46,7 @@ type Reader struct {
 	shares    *shares
 	scheduler *admit.Scheduler
 	gaps      gaps
-	silences  *silences
+	standings standings
 	// These start at the values of their constants, and tests lower them.
 	pageBytes, pageWork, forkRows int
 }
@@ -60,8 +60,8 @@ func NewReader(rt sched.Runtime, agent Agent) *Reader {
 
 // Within has the Reader take its memory and its processor time from those of a process. It must be called before the first query.
 func (r *Reader) Within(memory *admit.Memory, scheduler *admit.Scheduler) {
-	r.shares, r.scheduler = newShares(memory.Queries), scheduler
-	r.Memory, r.silences = r.shares.usual, newSilences(r.shares.forWaiting)
+	r.shares, r.scheduler = newShares(r.rt, memory.Queries), scheduler
+	r.Memory, r.standings.of = r.shares.usual, map[askee]standing{}
 }
 
 // Cores returns how many cores can work on answers.

@@ -29,22 +29,28 @@ type share struct {
 	*admit.Budget
 	// progress grows while stores answer the calls of the queries that hold it, or have them in a queue. Some of it will then come free.
 	progress atomic.Int64
+	openings *admit.Budget // see awaitOpening
+}
+
+func (s *share) open(rt sched.Runtime, memory *admit.Budget) {
+	// One token gets no more of the memory, and whoever has an opening should not have to wait for that.
+	const tokensPart = 0.75
+	s.Budget, s.openings = memory, admit.NewBudget(rt, "openings", int64(tokensPart*float64(memory.Ceiling())))
 }
 
 // shares divides the memory of a router's queries. Each size of query begins in a share of its own, so that no number of
 // large ones shuts out a small one. The cold store may hang, so the queries that need it are apart too.
 type shares struct {
-	usual      *admit.Budget // all but whole
-	hot, cold  [sizes]share
-	growth     share         // what answers need beyond their start, bit by bit
-	whole      *admit.Budget // all that an answer may ever need, once growth has run out
-	ahead      *admit.Budget
-	borrowers  atomic.Int64 // the large answers, which have equal parts of ahead
-	perQuery   int
-	forWaiting int // what the queries that wait for first pages may hold before none may join a silent group's
+	usual     *admit.Budget // all but whole
+	hot, cold [sizes]share
+	growth    share         // what answers need beyond their start, bit by bit
+	whole     *admit.Budget // all that an answer may ever need, once growth has run out
+	ahead     *admit.Budget
+	borrowers atomic.Int64 // the large answers, which have equal parts of ahead
+	perQuery  int
 }
 
-func newShares(all *admit.Budget) *shares {
+func newShares(rt sched.Runtime, all *admit.Budget) *shares {
 	// Nothing else can take the room for one whole answer, so the first that waits for it always gets it.
 	const wholeShare = 0.3
 	s := &shares{whole: all.Part("whole", 0, wholeShare), usual: all.Part("usual", all.FloorShare(), 1-wholeShare)}
@@ -53,12 +59,12 @@ func newShares(all *admit.Budget) *shares {
 	}
 	for size, ceiling := range [sizes]float64{small: 0.3, listing: 0.2, middling: 0.2, bulk: 0.35} {
 		name := [sizes]string{"small", "list", "middling", "bulk"}[size]
-		s.hot[size].Budget = part(name, 0.08, ceiling)
-		s.cold[size].Budget = part(name+"_cold", 0.08, ceiling)
+		s.hot[size].open(rt, part(name, 0.08, ceiling))
+		s.cold[size].open(rt, part(name+"_cold", 0.08, ceiling))
 	}
-	s.growth.Budget, s.ahead = part("growth", 0.1, 0.5), part("ahead", 0, 0.16)
+	s.growth.open(rt, part("growth", 0.1, 0.5))
+	s.ahead = part("ahead", 0, 0.16)
 	s.perQuery = int(min(mostQueryMemory, s.whole.Ceiling()))
-	s.forWaiting = int(s.hot[listing].Ceiling() / 2)
 	return s
 }
 

@@ -1,17 +1,18 @@
 package query
 
 import (
-	"slices"
+	"strconv"
 	"sync"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// silentAfter is how long a group may leave every call unanswered before it counts as silent.
-const silentAfter = 250 * time.Millisecond
+// Queries for a group that is dead or far behind would soon hold all of a share of memory, and fill its queue. So before a query
+// asks for memory it takes as much of the share's openings, which are divided fairly among groups. It has them until its first pages
+// have come.
 
 // askee is a group, with whether a query needs the cold store. Only those fall silent when the cold store hangs.
 type askee struct {
@@ -19,91 +20,77 @@ type askee struct {
 	cold bool
 }
 
-// silences keeps the queries that wait for a dead group from taking the memory that queries of other groups need.
-type silences struct {
+// standing counts a router's calls to an askee.
+type standing struct {
+	open     int
+	queued   int // those of them that the group has put in a queue. It is then busy, and not dead.
+	answered int64
+}
+
+type standings struct {
 	mu sync.Mutex
-	// since has, for each group that was called after its last answer, the time of the first such call.
-	since map[askee]time.Duration
-	// open counts each group's calls. Only an answer ends a silence, so a group with no call open may always be called.
-	open map[askee]int
-	// queued counts those of them that the group has put in a queue. It is then busy, and not dead.
-	queued map[askee]int
-	// held is the memory of the queries that wait for their first pages. Past most, no more may join a silent group's.
-	held, most int
+	of map[askee]standing
 }
 
-func newSilences(most int) *silences {
-	return &silences{since: map[askee]time.Duration{}, open: map[askee]int{}, queued: map[askee]int{}, most: most}
-}
-
-func (s *silences) called(group askee, now time.Duration) {
+func (s *standings) add(group askee, change standing) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.open[group]++
-	if _, unanswered := s.since[group]; !unanswered {
-		s.since[group] = now
+	was := s.of[group]
+	s.of[group] = standing{was.open + change.open, was.queued + change.queued, was.answered + change.answered}
+}
+
+func (s *standings) get(group askee) standing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.of[group]
+}
+
+// slowest returns the one of some groups that has the most calls open.
+func (s *standings) slowest(groups []timeline.GroupID, cold bool) askee {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	slowest := askee{groups[0], cold}
+	for _, id := range groups[1:] {
+		if group := (askee{id, cold}); s.of[group].open > s.of[slowest].open {
+			slowest = group
+		}
+	}
+	return slowest
+}
+
+// An opening is the right to take memory for first pages.
+type opening struct {
+	from  *admit.Budget
+	owner admit.Owner
+	bytes int64
+}
+
+func (o opening) giveBack() {
+	if o.from != nil {
+		o.from.Give(o.owner, o.bytes)
 	}
 }
 
-func (s *silences) returned(group askee, answered bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.open[group]--
-	if answered {
-		delete(s.since, group)
-	}
-}
-
-func (s *silences) countQueued(group askee, calls int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.queued[group] += calls
-}
-
-func (s *silences) isBusy(group askee) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.queued[group] > 0
-}
-
-// hold adds to the memory of waiting queries, and reports whether that is still under the most.
-func (s *silences) hold(bytes int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.held += bytes
-	return s.held < s.most
-}
-
-// blocking returns the index of a group for which no further query may wait with memory in hand, or -1.
-func (s *silences) blocking(groups []timeline.GroupID, cold bool, now time.Duration) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.held < s.most {
-		return -1
-	}
-	return slices.IndexFunc(groups, func(id timeline.GroupID) bool {
-		group := askee{id, cold}
-		since, unanswered := s.since[group]
-		return unanswered && s.open[group] > 0 && now-since > silentAfter
-	})
-}
-
-// awaitGroups waits, with no memory in hand, until the query may call its groups.
-func (a *Answer) awaitGroups(groups []timeline.GroupID) error {
-	rt := a.reader.rt
-	for patience := sched.After(rt, admissionTimeout); ; sched.Sleep(rt, pollInterval) {
-		i := a.reader.silences.blocking(groups, a.needsBucket(), rt.Elapsed())
-		if i < 0 {
-			return nil
+// awaitOpening waits, with no memory in hand, until the query may take so much of a share for its groups' first pages.
+func (a *Answer) awaitOpening(in *share, bytes int, groups []timeline.GroupID) error {
+	r := a.reader
+	group := r.standings.slowest(groups, a.needsBucket())
+	o := opening{in.openings, ownerOf(a.ctx) + admit.Owner(" "+strconv.Itoa(int(group.id))), min(int64(bytes), in.openings.Ceiling())}
+	request := o.from.Ask(o.owner, o.bytes)
+	forShare, forGroup, last := a.inTurn(&in.progress), sched.After(r.rt, admissionTimeout), standing{}
+	for !request.Wait(min(pollInterval, forShare.by.Left())) {
+		now := r.standings.get(group)
+		if now.open == 0 || now.queued > 0 || now.answered != last.answered {
+			forGroup, last = sched.After(r.rt, admissionTimeout), now
 		}
-		if a.reader.silences.isBusy(askee{groups[i], a.needsBucket()}) {
-			patience = sched.After(rt, admissionTimeout)
+		err := a.bear(forShare)
+		if silence := admissionTimeout - forGroup.Left(); silence >= admissionTimeout || err != nil && silence >= admissionTimeout/2 {
+			err = groupAwayError{rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering; ask again", group.id)}
 		}
-		if patience.Left() <= 0 {
-			return groupAwayError{rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering; ask again", groups[i])}
-		}
-		if err := a.interrupted(); err != nil {
+		if err != nil && !request.Withdraw() {
 			return err
 		}
 	}
+	a.opening = o
+	return nil
 }

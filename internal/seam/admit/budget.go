@@ -295,8 +295,10 @@ func (b *Budget) next() (first *Request) {
 	if free == 0 {
 		return nil
 	}
-	for _, r := range b.waiting {
-		if r.bytes > b.ceiling || !r.isFair(free) {
+	for i, r := range b.waiting {
+		// Thousands may wait, and most are like the one before.
+		isRepeat := i > 0 && r.bytes >= b.waiting[i-1].bytes && r.owner == b.waiting[i-1].owner
+		if isRepeat || r.bytes > b.ceiling || !r.isFair(free) {
 			continue
 		}
 		if first == nil || b.held[r.owner] < b.held[first.owner] {
