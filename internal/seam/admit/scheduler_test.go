@@ -236,6 +236,27 @@ func TestBytesForAPeerThatCatchesUpTakeSpareTimeOrTheirFloor(t *testing.T) {
 	}
 }
 
+// A read-back asks for dozens of pieces at once. Each takes the core for as long as a small machine needs to receive it.
+func TestManyTasksThatFetchForOneDutyLeaveLiveWorkItsTime(t *testing.T) {
+	for _, live := range []float64{0.3, 0.7, 2} {
+		onCore(t, live, func(c *core) {
+			for range 64 {
+				c.p.Go(func() {
+					for {
+						c.AwaitTraffic(admit.Upkeep, 1<<20)
+						c.p.Charge(6 * time.Millisecond)
+					}
+				})
+			}
+			classes, got := c.shares()
+			least := max(0.03, (1-live)/2)
+			if got < min(live, 0.93)-0.03 || classes[admit.Upkeep] < least || live < 1 && c.liveDelay > 40*time.Millisecond {
+				t.Errorf("writes that ask for %v got %.2f, up to %v late, and fetching took %.2f", live, got, c.liveDelay, classes[admit.Upkeep])
+			}
+		})
+	}
+}
+
 func TestTimeThatADutyTakesIsNotUnused(t *testing.T) {
 	for class, want := range map[admit.Class]float64{admit.Upkeep: 0, admit.Scan: 0.5} {
 		onCore(t, 0.4, func(c *core) {
