@@ -8,6 +8,7 @@ It makes a network namespace with that address, joins it to the present one, pri
 """
 import fcntl, os, select, struct, subprocess, sys, time
 from ctypes import CDLL
+from pathlib import Path
 
 PACKET_NS, BYTE_NS, MTU = 107_000, 4.8, 60_000
 TUNSETIFF, IFF_TUN, IFF_NO_PI, CLONE_NEWNET = 0x400454CA, 0x1, 0x1000, 0x40000000
@@ -25,7 +26,10 @@ def main(name: str, address: str, factor: str = "1") -> None:
     assert CDLL(None).unshare(CLONE_NEWNET) == 0, "this needs root"
     inner = device(name, "link set lo up", f"addr add {address}/32 dev {name}", f"route add default dev {name}")
     print("ready", flush=True)
-    os.nice(-10)  # as those machines run theirs
+    # Those machines give theirs this priority. With autogroups, only that of its session counts against another session.
+    os.nice(-10)
+    if (autogroup := Path("/proc/self/autogroup")).exists():
+        autogroup.write_text("-10")
     paid = time.thread_time_ns()
     while True:
         for source in select.select([outer, inner], [], [])[0]:
