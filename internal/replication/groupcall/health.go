@@ -26,11 +26,11 @@ const (
 
 // peer is all that this node knows of one store.
 type peer struct {
-	route   route
-	tended  bool          // a task is scouting the routes to the store
-	via     string        // the other router's address, which is set exactly while the route is detoured
-	usedAt  time.Duration // when a call last wanted a route other than direct
-	checkAt time.Duration // when its connections may next be checked
+	route     route
+	tended    bool          // a task is scouting the routes to the store
+	via       string        // the other router's address, which is set exactly while the route is detoured
+	usedAt    time.Duration // when a call last wanted a route other than direct
+	checkedAt time.Duration // when its connections were last checked
 	answering
 }
 
@@ -90,9 +90,9 @@ func (h *PeerHealth) beginCheck(addr string, now, pause time.Duration) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p := h.peer(addr)
-	due := !p.tended && now >= p.checkAt
+	due := !p.tended && (p.checkedAt == 0 || now-p.checkedAt >= pause)
 	if due {
-		p.checkAt = now + pause
+		p.checkedAt = now
 	}
 	return due
 }
