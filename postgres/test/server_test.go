@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -80,7 +81,14 @@ func startPostgres() (err error) {
 	server := command("postgres", "-k", folder, "--listen_addresses=", "--fsync=off", "--jit=off", "--work_mem=256MB", "--timezone=UTC",
 		"--restart_after_crash=off", "--log_min_messages=log")
 	server.Stderr = log
-	if err = server.Start(); err == nil {
+	// Pdeathsig comes when the thread that started the server ends, so that thread must last.
+	outcome := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		outcome <- server.Start()
+		select {}
+	}()
+	if err = <-outcome; err == nil {
 		postgres = server
 	}
 	return errors.Join(err, log.Close())
