@@ -47,6 +47,7 @@ func (f *fastForward) Now() int64 { return benchStart + int64(f.elapsed) }
 type life struct {
 	*Engine
 	early   bool
+	quiet   bool // it reads nothing as it lives
 	clock   fastForward
 	fleet   *fleet.Fleet
 	ids     []string
@@ -115,7 +116,7 @@ func (l *life) step(pts *batch.Points) {
 	l.add("seal-ns/point", 0, float64(pts.Len()))
 	l.add("merge-ns/point", 0, float64(pts.Len()))
 	l.add("written-B/point", float64(l.Stats().BytesWritten-written), float64(pts.Len()))
-	if flushing {
+	if flushing && !l.quiet {
 		l.read()
 	}
 }
