@@ -68,6 +68,36 @@ func (c *Column) At(place int) int64 {
 	return c.Least + int64(binary.LittleEndian.Uint64(c.packed[bit/8:])>>(bit%8)&(1<<c.Width-1))
 }
 
+// Pass adds up a column's first numbers, at most so many, while their sum stays below a limit. It returns how many it has taken.
+// The column must have no negative number.
+func (c *Column) Pass(count int, limit uint64) (taken int, sum uint64) {
+	if c.Width == 0 && limit > 0 && uint64(c.Least)*uint64(count) < limit {
+		return count, uint64(c.Least) * uint64(count)
+	}
+	// Narrow numbers are added a word at a time, by counting the ones in each of their places.
+	if c.Width < uint(len(lowestBits)) {
+		lowest := lowestBits[c.Width]
+		for each := bits.OnesCount64(lowest); each > 0 && taken+each <= count; taken += each {
+			bit, next := uint(taken)*c.Width, sum+uint64(c.Least)*uint64(each)
+			word := binary.LittleEndian.Uint64(c.packed[bit/8:]) >> (bit % 8)
+			for place := range c.Width {
+				next += uint64(bits.OnesCount64(word>>place&lowest)) << place
+			}
+			if next >= limit {
+				break
+			}
+			sum = next
+		}
+	}
+	for ; taken < count && sum+uint64(c.At(taken)) < limit; taken++ {
+		sum += uint64(c.At(taken))
+	}
+	return taken, sum
+}
+
+// lowestBits has, by width, the lowest bit of each of the numbers that Pass takes at once.
+var lowestBits = [...]uint64{1: 0xffff, 2: 0x55555555, 3: 0x249249249249, 4: 0x111111111111}
+
 // UnpackColumn sets numbers to those of a column from a place on.
 func UnpackColumn[T ~int64 | ~uint64 | ~uint32](numbers []T, c *Column, first int) {
 	Unpack(numbers, c.packed, uint(first)*c.Width, c.Width, T(c.Least))

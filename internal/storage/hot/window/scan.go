@@ -22,9 +22,10 @@ type cursor struct {
 	meter     []byte
 	next      int64 // the time from which the meter in hand is yet to be looked up, or sel.To
 	// begun is the number of listed meters whose reads have been started. If halfway is set, only the reads of their
-	// ranks have, and not those of their rows.
-	begun   int
-	halfway bool
+	// ranks have, and not those of their rows. planned has their look-ups, and own those of the meter in hand.
+	begun              int
+	halfway, isPlanned bool
+	planned, own       []run.LookUp
 	// The rows that are yet to be yielded are in a batch, and of the meter at a place in it.
 	rows  []word.Row
 	batch *word.Batch
@@ -50,7 +51,7 @@ var lookUps = sync.Pool{New: func() any { return new(lookUp) }}
 func newCursor(s Snapshot, sel point.Selector) *cursor {
 	c := &cursor{window: s.window, sel: sel, parts: s.version.partsOf(sel.From, sel.To), next: sel.To, lookUp: lookUps.Get().(*lookUp)}
 	c.memtables = held.Keep(s.version.memtables, func(m *memtable) bool { return m.overlaps(sel.From, sel.To) })
-	if len(sel.Meters) > 0 || sel.From >= sel.To {
+	if c.isPlanned = len(sel.Meters) > 0 && !sel.Newest; len(sel.Meters) > 0 || sel.From >= sel.To {
 		c.heads = []*head{}
 	}
 	return c
@@ -67,11 +68,11 @@ func (c *cursor) Close() {
 
 // Prefetch implements block.Prefetcher, for the listed meters that are next. Their newest rows are mostly in memory.
 func (c *cursor) Prefetch() (again bool) {
-	if c.sel.Newest || len(c.sel.Meters) == 0 || c.begun > 0 && !c.halfway {
+	if !c.isPlanned || len(c.sel.Meters) == 0 || c.begun > 0 && !c.halfway || c.err != nil {
 		return false
 	}
 	if !c.halfway {
-		c.begun, c.runs = min(len(c.sel.Meters), run.MaxAhead), c.runs[:0]
+		c.begun, c.runs = min(len(c.sel.Meters), run.MaxPlanned), c.runs[:0]
 		c.wants = column.Resized(c.wants, c.begun)
 		for i, id := range c.sel.Meters[:c.begun] {
 			c.wants[i] = run.Want{ID: append(c.wants[i].ID[:0], id...), From: c.sel.From, To: c.sel.To}
@@ -84,8 +85,20 @@ func (c *cursor) Prefetch() (again bool) {
 		}
 	}
 	c.halfway = false
-	c.finder.BeginRows(c.runs, c.wants)
+	c.planned, c.err = c.finder.Plan(c.runs, c.wants, c.sel.Wait)
 	return false
+}
+
+// takeListed turns to the next listed meter.
+func (c *cursor) takeListed() {
+	for c.Prefetch() {
+	}
+	count := 0
+	for count < len(c.planned) && c.planned[count].Want == len(c.wants)-c.begun {
+		count++
+	}
+	c.own, c.planned, c.begun = c.planned[:count], c.planned[count:], c.begun-1
+	c.meter, c.sel.Meters, c.next = append(c.meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:], c.sel.From
 }
 
 func (c *cursor) Next() (*point.Series, error) {
@@ -103,10 +116,7 @@ func (c *cursor) nextStretch() (s word.Stretch, more bool) {
 		case c.next < c.sel.To:
 			c.err = c.lookUpMore()
 		case len(c.sel.Meters) > 0:
-			for c.Prefetch() {
-			}
-			c.begun--
-			c.meter, c.sel.Meters, c.next = append(c.meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:], c.sel.From
+			c.takeListed()
 		case c.heads == nil:
 			c.err = c.openSources()
 		case c.taken > 0:
@@ -143,7 +153,10 @@ func (c *cursor) lookUpMore() (err error) {
 	if sel.Newest {
 		c.lookUpInMemory(&sel)
 	}
-	for i := 0; i < len(c.parts) && err == nil; i++ {
+	for i := 0; i < len(c.own) && err == nil; i++ {
+		err = c.collect(c.parts[c.own[i].Run], &c.own[i], &sel)
+	}
+	for i := 0; !c.isPlanned && i < len(c.parts) && err == nil; i++ {
 		p := c.parts[i]
 		if sel.Newest {
 			p = c.parts[len(c.parts)-1-i]
@@ -151,7 +164,7 @@ func (c *cursor) lookUpMore() (err error) {
 				sel.From = max(sel.From, newest.Time(c.found.Words[newest.At])+1)
 			}
 		}
-		err = c.collect(p, &sel)
+		err = c.collect(p, nil, &sel)
 	}
 	if err != nil {
 		return err
@@ -167,13 +180,19 @@ func (c *cursor) lookUpMore() (err error) {
 	return nil
 }
 
-// collect adds a part's rows of the meter in hand to those found. If it leaves some out, it ends the selector before them.
-func (c *cursor) collect(p part, sel *point.Selector) error {
+// collect adds a part's rows of the meter in hand to those found, by a look-up if one has been planned. If it leaves some out, it
+// ends the selector before them.
+func (c *cursor) collect(p part, planned *run.LookUp, sel *point.Selector) (err error) {
 	c.narrow = p.within(*sel)
 	if c.narrow.From >= c.narrow.To {
 		return nil
 	}
-	until, err := c.finder.Collect(&c.found, p.Run, &c.narrow)
+	var until int64
+	if planned != nil {
+		until, err = c.finder.CollectPlanned(&c.found, p.Run, planned, &c.narrow)
+	} else {
+		until, err = c.finder.Collect(&c.found, p.Run, &c.narrow)
+	}
 	if until < c.narrow.To {
 		sel.To = until
 	}

@@ -12,6 +12,7 @@ type cursor struct {
 	run     *Run // nil if it holds none
 	index   int
 	only    uint32 // the rank that the page has been cut down to, or End
+	whole   bool   // it never cuts a page down
 	scratch *scratch
 	pages   pageReader
 	page    page
@@ -51,10 +52,12 @@ func (c *cursor) load(r *Run, index int, only uint32) error {
 	if err != nil {
 		return err
 	}
-	if c.only = End; r.version == legacyVersion {
-		data, c.only = fromLegacy(data, r.plain, r.firstRanks[index], only), only
+	if c.only = only; r.version == legacyVersion {
+		data = fromLegacy(data, r.plain, r.firstRanks[index], only)
+	} else if c.whole || only < r.firstRanks[index] {
+		c.only = End
 	}
-	if !c.page.parse(data, r.firstRanks[index], c.scratch) {
+	if !c.page.parse(data, r.firstRanks[index], c.only, c.scratch) {
 		return r.senseless(index)
 	}
 	c.run, c.index = r, index

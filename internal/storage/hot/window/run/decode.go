@@ -1,6 +1,7 @@
 package run
 
 import (
+	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
@@ -19,8 +20,10 @@ type page struct {
 // section is the rows of a page that have one frame.
 type section struct {
 	word.Frame
-	ranks      []uint32 // by piece
-	starts     []uint16 // the first row of each piece, and the number of rows
+	rows       int
+	passed     int      // how many pieces lie before those that are listed
+	ranks      []uint32 // by listed piece
+	starts     []uint16 // the first row of each of those, and the row after them
 	partitions bulk.Column
 	columns    []wordColumns // by word of a row
 }
@@ -33,22 +36,23 @@ type scratch struct {
 	numbers, firsts, steps [maxPageRows]uint64
 }
 
-// parse reports whether data, which must have slack after it, is a page that begins with the given rank.
-func (p *page) parse(data []byte, rank uint32, room *scratch) bool {
+// parse reports whether data, which must have slack after it, is a page that begins with the given rank. Unless only is End, it lists
+// just the pieces of that rank.
+func (p *page) parse(data []byte, rank, only uint32, room *scratch) bool {
 	d := varint.Reader{Rest: data}
 	p.firstTime, p.sections = int64(d.Uint()), p.sections[:0]
 	for rows := 0; len(d.Rest) > 0; {
 		p.sections = column.Resized(p.sections, len(p.sections)+1)
 		s := &p.sections[len(p.sections)-1]
-		if !s.parse(&d, rank, maxPageRows-rows, room) {
+		if !s.parse(&d, rank, only, maxPageRows-rows, room) {
 			return false
 		}
-		rows += int(s.starts[len(s.ranks)])
+		rows += s.rows
 	}
 	return !d.Bad
 }
 
-func (s *section) parse(d *varint.Reader, rank uint32, maxRows int, room *scratch) bool {
+func (s *section) parse(d *varint.Reader, rank, only uint32, maxRows int, room *scratch) bool {
 	if encoded := d.Bytes(); s.Layout == nil || s.Encoded() != string(encoded) {
 		s.Layout = word.Parse(encoded)
 	}
@@ -71,6 +75,9 @@ func (s *section) parse(d *varint.Reader, rank uint32, maxRows int, room *scratc
 	if d.Bad {
 		return false
 	}
+	if s.rows, s.passed = pieces+steps, 0; only != End {
+		return s.listOne(only-rank, only, pieces, &gaps, &lengths)
+	}
 	bulk.UnpackColumn(room.firsts[:pieces], &gaps, 0)
 	bulk.UnpackColumn(room.steps[:pieces], &lengths, 0)
 	return s.list(uint64(rank), room.firsts[:pieces], room.steps[:pieces]) == uint64(pieces+steps)
@@ -91,6 +98,26 @@ func (s *section) list(rank uint64, gaps, lengths []uint64) (rows uint64) {
 	return rows
 }
 
+// listOne lists the pieces of one rank, which lies so far above the page's first, and reports whether they make sense.
+func (s *section) listOne(above, rank uint32, pieces int, gaps, lengths *bulk.Column) bool {
+	if !gaps.Within(0, 2*End) || !lengths.Within(1, 4*maxPageRows) {
+		return false
+	}
+	var reached, row uint64
+	s.passed, reached = gaps.Pass(pieces, uint64(above))
+	_, row = lengths.Pass(s.passed, math.MaxUint64)
+	s.ranks, s.starts = s.ranks[:0], append(s.starts[:0], uint16(row))
+	for piece := s.passed; piece < pieces; piece++ {
+		if reached += uint64(gaps.At(piece)); reached != uint64(above) {
+			break
+		}
+		row += uint64(lengths.At(piece))
+		s.ranks, s.starts = append(s.ranks, rank), append(s.starts, uint16(row))
+	}
+	// Each of the later pieces has a row too.
+	return row+uint64(pieces-s.passed-len(s.ranks)) <= uint64(s.rows)
+}
+
 // within returns the pieces whose ranks are in [low, high).
 func (s *section) within(low, high uint32) (from, to int) {
 	from, _ = slices.BinarySearch(s.ranks, low)
@@ -108,8 +135,8 @@ func (s *section) appendRows(dst []uint64, from, to int, skip point.FieldSet, ro
 		if w > 0 && s.FieldsIn[w]&^skip == 0 {
 			continue
 		}
-		s.columns[w].firsts.unpack(firsts, from, room)
-		s.columns[w].steps.unpack(steps, int(starts[0])-from, room)
+		s.columns[w].firsts.unpack(firsts, s.passed+from, room)
+		s.columns[w].steps.unpack(steps, int(starts[0])-s.passed-from, room)
 		join(dst[at+w:], s.Words, firsts, &room.steps, starts, stepBias(s.Cuts[w]))
 	}
 	return dst
@@ -136,7 +163,7 @@ func (s *section) decode(dst *word.Batch, from, to int, low uint32, room *scratc
 	dst.Words, dst.Pieces = s.appendRows(dst.Words, from, to, 0, room), column.Resized(dst.Pieces, start+to-from)
 	pieces := dst.Pieces[start:]
 	partitions, ranks, starts := room.numbers[:len(pieces)], s.ranks[from:][:len(pieces)], s.starts[from:][:len(pieces)+1]
-	bulk.UnpackColumn(partitions, &s.partitions, from)
+	bulk.UnpackColumn(partitions, &s.partitions, s.passed+from)
 	for i := range pieces {
 		p, rows := &pieces[i], uint32(starts[i+1]-starts[i])
 		p.Frame, p.Meter, p.Partition, p.At, p.Rows = s.Frame, ranks[i]-low, uint32(partitions[i]), at, rows

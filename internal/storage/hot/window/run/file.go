@@ -224,6 +224,12 @@ func (r *pageReader) try(f *file, page int) bool {
 	return len(r.buffer) > 0
 }
 
+// take gives the reader a page that has been read elsewhere.
+func (r *pageReader) take(f *file, page int, data []byte) {
+	r.file, r.start, r.verified = f, f.starts[page], -1
+	r.buffer = append(slices.Grow(r.buffer[:0], len(data)+bulk.Slack), data...)
+}
+
 // read returns a page, verified, that has slack after it and is valid until the next call.
 func (r *pageReader) read(f *file, page int) ([]byte, error) {
 	from, to, end := f.starts[page], f.starts[page+1], r.start+int64(len(r.buffer))

@@ -24,6 +24,8 @@ type Finder struct {
 	missed  bool      // a read that was begun has missed the page cache
 	runs    []*Run    // those that the first cursors are kept for
 	cursors []*cursor // each is large, and outlives a Reset
+	plan    plan
+	shared  cursor // for the pages that the plan has read
 	scratch scratch
 }
 
@@ -38,6 +40,9 @@ func (f *Finder) Reset() {
 	for _, c := range f.cursors[:len(f.runs)] {
 		c.forget()
 	}
+	f.shared.forget()
+	clear(f.plan.open)
+	clear(f.plan.missed)
 	f.roster.pages.wait = nil
 	clear(f.runs)
 	clear(f.ranks[:cap(f.ranks)])
@@ -120,7 +125,7 @@ func (f *Finder) Collect(dst *word.Batch, r *Run, sel *point.Selector) (until in
 		return sel.To, err
 	}
 	c := f.cursorFor(r)
-	c.pages.wait = sel.Wait
+	c.pages.wait, c.whole = sel.Wait, f.Recall != nil
 	until, err = c.collect(dst, r, rank, sel)
 	f.Recall.noteLookUp(c)
 	return until, err
