@@ -4,8 +4,11 @@ var trueCounts = directed("role/query", "TestEveryRowIsWhatTheRegisterTrulyCount
 
 var energyBugs = []bug{
 	{"the middle of a long false spell is not marked", trueCounts, []edit{
-		{"storage/energy/chain.go", "point.Span{From: of.From, To: later(of.To, longestSpell)}", "of"},
-		{"storage/energy/chain.go", "return steps, max(steps, longestSpell)", "return steps, min(steps, widestWrap)"},
+		{"storage/energy/chain.go", "earlier(hourOf(of.From), longestSpell+1), To: later(hourOf(lastEnd), longestSpell+hour)", "of.From, To: lastEnd"},
+		{"storage/energy/chain.go", "const Margin = longestSpell + 2*hour", "const Margin = 2 * widestWrap"},
+	}},
+	{"the sound step that undoes a fall is not marked", trueCounts, []edit{
+		{"storage/energy/estimate.go", "n.markReturns(links)", ""},
 	}},
 	{"a step forgets for how long its total has stood still", trueCounts, []edit{
 		{"storage/energy/chain.go", "l.StillSince = min(l.StillSince, before.StillSince)", "l.StillSince = l.Time"},
