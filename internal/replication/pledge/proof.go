@@ -65,8 +65,8 @@ func groupsOf(view *cluster.View, disk uint64) (groups []*cluster.Group) {
 // it has used that fence or never will.
 func (k *Keeper) confirm() {
 	k.agent.Await(sched.Forever, (*cluster.View).Formed)
-	for turn := 0; k.host.Mark().Boot != 1; turn++ {
-		horizon, err := k.askToConfirm(turn)
+	for turn, deputyAnswers := 0, true; k.host.Mark().Boot != 1; turn++ {
+		horizon, err := k.askToConfirm(turn, &deputyAnswers)
 		if peers := k.peerList(k.agent.View()); err != nil && len(peers) > 0 && !k.agent.Overdue() {
 			// The view comes through a peer, so some peer reaches control.
 			addr := k.agent.View().Node(peers[turn%len(peers)].Node).Addr
@@ -84,14 +84,17 @@ func (k *Keeper) confirm() {
 }
 
 // askToConfirm asks control. After a stop of all nodes every store does, so most attempts go through the deputy, where one call serves many.
-func (k *Keeper) askToConfirm(turn int) (horizon int64, _ error) {
+// A deputy that is still starting refuses at once, and is asked again.
+func (k *Keeper) askToConfirm(turn int, deputyAnswers *bool) (horizon int64, err error) {
 	const ownEvery = 4
 	deputy, heard := k.agent.Deputy(), k.agent.Endpoint.AnsweredAt
-	answers := turn == 0 || heard(deputy) > 0 && k.agent.Runtime.Elapsed()-heard(deputy) < 2*confirmTimeout
-	if deputy != "" && answers && turn%ownEvery != ownEvery-1 {
-		return rpc.CallJSON[int64](k.agent.Endpoint, deputy, rpc.KindConfirm, 2*confirmTimeout, struct{}{})
+	answers := *deputyAnswers || heard(deputy) > 0 && k.agent.Runtime.Elapsed()-heard(deputy) < 2*confirmTimeout
+	if deputy == "" || !answers || turn%ownEvery == ownEvery-1 {
+		return k.serveConfirm("", struct{}{})
 	}
-	return k.serveConfirm("", struct{}{})
+	horizon, err = rpc.CallJSON[int64](k.agent.Endpoint, deputy, rpc.KindConfirm, 2*confirmTimeout, struct{}{})
+	*deputyAnswers = rpc.Answered(err)
+	return horizon, err
 }
 
 // serveConfirm returns a horizon that is no lower than control's was when the call began.

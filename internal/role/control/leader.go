@@ -42,6 +42,9 @@ type leader struct {
 	editActivity editlog.Activity
 	scribe       scribe
 	backupRounds *backupRounds
+	// assured changes with the assurance, and at the end of the term. askers want a confirmed view.
+	assured sched.Watch
+	askers  crowd
 
 	mu      sync.Mutex
 	reports map[string]heard
@@ -90,6 +93,7 @@ func (l *leader) leads() bool {
 
 // run renews the horizon until the term ends.
 func (l *leader) run() {
+	defer l.assured.Changed()
 	l.rt.Go(l.choreLoop)
 	l.rt.Go(l.seekLoop)
 	l.rt.Go(l.watchHalted)

@@ -92,6 +92,7 @@ func (l *leader) assurance() assurance {
 }
 
 func (l *leader) setAssurance(a assurance) {
+	defer l.assured.Changed()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.rollbackWatch.assurance = a

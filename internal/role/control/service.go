@@ -145,22 +145,3 @@ func (s *Service) publish(view *cluster.View) {
 	}
 	s.agent.ShareTimeline(view.Timeline)
 }
-
-func (s *Service) serveFreshView(_ string, req member.FreshRequest) (*member.Delivery, error) {
-	l, err := s.leading()
-	if err != nil {
-		return nil, err
-	}
-	m, err := l.replica.Read(commitTimeout)
-	if err != nil {
-		return nil, err
-	}
-	if err := l.mayIssue(); err != nil {
-		return nil, err
-	}
-	view := m.(*machine).view.Load()
-	l.bear(req.Borne)
-	confirmed := member.Deliver(view, req.Position)
-	confirmed.Present = l.present(view)
-	return &confirmed, nil
-}
