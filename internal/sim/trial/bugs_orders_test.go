@@ -3,7 +3,7 @@ package trial
 // orderBugs break the record of orders.
 var orderBugs = []bug{
 	{"an edit takes effect before it is on record", directed(trialFolder, "TestOnlyCuresActWhileTheBucketIsAway"), []edit{
-		{"role/control/record.go", "return o.Edit != nil || keepsMore", "return keepsMore"},
+		{"role/control/record.go", "return o.Edit != nil || needsRecord", "return needsRecord"},
 	}},
 	{"control carries out a withdrawn attempt", directed(trialFolder, "TestARefusedOrderStaysUndone"), []edit{
 		{"data/cluster/orders.go", "return r.ID == ticket.Call", "return false"},

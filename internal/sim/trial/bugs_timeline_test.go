@@ -20,10 +20,10 @@ var timelineBugs = []bug{
 		{"replication/pledge/proof.go", "hasNoPast := mark.Boot == 1", "hasNoPast := mark.Disk != 0"},
 	}},
 	{"pledge past the note of a fence", directed(trialFolder, "TestOneOldDiskCannotForgetAFenceThatItGaveAlone"), []edit{
-		{"replication/pledge/notes.go", " && view.Revision >= lapseAt", " && view.Formed()"},
+		{"replication/pledge/notes.go", " && view.Revision >= found.lapseAt", " && view.Formed()"},
 	}},
 	{"fence alone with no note", directed(trialFolder, "TestOnlyAFenceThatStandsAloneWaitsForTheColdStore"), []edit{
-		{"role/control/fence.go", `f.notes == "" || answer.Noted`, `f.notes != "-" || answer.Noted`},
+		{"role/control/fence.go", `f.notes == "" || noteIsFound`, `f.notes != "-" || noteIsFound`},
 	}},
 	{"fence alone beside a deposit", directed(trialFolder, "TestAStoreDoesNotFenceAloneWhileItsPeersHoldItsDeposit"), []edit{
 		{"replication/pledge/deposit.go", "!account.is(withdrawn, upAt) || ", ""},
