@@ -136,6 +136,7 @@ func (w *Window) Freeze() *Flush {
 		c.frozen = next.hold()
 		t := c.frozen.live().table
 		t.ListAll()
+		t.BeginRewind()
 		c.meters = t.View()
 		next.memtables = []*memtable{c.frozen.live(), c.frozen.live().successor(w.nextTable(t))}
 		w.flushes++
@@ -179,7 +180,7 @@ func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State,
 			w.written.Add(file.Size)
 		}
 	}
-	f.keepOrder()
+	f.finishTable()
 	w.update(func(next *contents) {
 		next.runs, next.saved, next.memtables = slices.Concat(trimmed.of(next.runs), added.runs), added.saved, []*memtable{next.live()}
 		next.flushedCut, w.pending = c.state.Cut, nil

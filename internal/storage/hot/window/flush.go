@@ -99,11 +99,12 @@ func (f *flush) formCohorts() error {
 	return nil
 }
 
-// keepOrder hands the cohorts, if any were formed, to the table, for scans and the next flush.
-func (f *flush) keepOrder() {
+// finishTable hands the cohorts, if any were formed, to the table, for scans and the next flush.
+func (f *flush) finishTable() {
 	f.window.lock.Lock()
 	defer f.window.lock.Unlock()
-	if t := f.frozen.live().table; f.lists != nil {
+	t := f.frozen.live().table
+	if t.EndRewind(); f.lists != nil {
 		t.ReplaceLists(len(f.meters.Lists), f.lists)
 		t.cohorts, t.rewritten = f.cohorts, f.rewritten
 	}
@@ -177,8 +178,8 @@ func (f *flush) writeRoster(out io.Writer, list []uint32) error {
 	return cmp.Or(stopped, err)
 }
 
-// writeHistory saves what the table knows of the frozen meters' times. Apply continues meanwhile, so the file may cover
-// some later points too, which a replay then has to look up. A flush writes it first to keep those few.
+// writeHistory saves what the table knows of the frozen meters' times. Apply continues meanwhile, and the table can
+// rewind only so many points. A replay has to look up any others, so a flush writes the history first.
 func (f *flush) writeHistory(out io.Writer) error {
 	m, count, w := f.frozen.live(), f.meters.Len(), run.NewPageWriter(out)
 	until := max(f.frozen.filesBelow, m.last.Load()+1)

@@ -122,6 +122,7 @@ type history struct {
 	panels   panels
 	scant    bool // see SaveMemory
 	filed    []filedPage
+	rewind   rewind
 }
 
 // SaveMemory sets whether the table is short of memory. It then forgets some gaps of a long outage, whose points are looked up.
@@ -178,7 +179,9 @@ func (t *Table) Note(numbers []uint32, times []int64, partitions []uint32, marks
 			states[i%Group], touched = s, touched+uint64(s.until)
 		}
 	}
-	t.touched = touched
+	if t.touched = touched; t.rewind.room > 0 {
+		t.rewind.keep(numbers, states[:])
+	}
 	for i := 0; ; i++ {
 		i += t.noteUsual(states[i:len(numbers)], times[i:], partitions[i:])
 		if i == len(numbers) {

@@ -59,11 +59,15 @@ func (t *Table) AppendHistory(page []byte, from, to int, until int64) []byte {
 	page = binary.AppendUvarint(binary.AppendUvarint(page, t.scale), uint64(until))
 	var held stretch
 	var open openRing
+	rewound := t.rewind.within(from, to)
 	for number := uint32(from); int(number) < to; number++ {
 		if number%panelMeters == 0 || int(number) == from {
 			open = t.panels.openRingOf(number)
 		}
-		s := t.states.At(number)
+		s := *t.states.At(number)
+		if len(rewound) > 0 && rewound[0].number == number {
+			s.until, rewound = rewound[0].until, rewound[1:]
+		}
 		next := stretch{meters: 1, lag: max(last-t.tick(s.until-1), 0), past: s.past()}
 		switch {
 		case t.hasGaps(&open, number):

@@ -155,15 +155,18 @@ func TestHistoryAdmitsLatePointsAndForgetsNone(t *testing.T) {
 
 // A history is written while Apply goes on. The points that it has seen too early are then applied again.
 func TestAHistorySavedAfterItsCheckpointHidesNoRepeat(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(1200) {
 		random, table := rand.New(rand.NewPCG(seed, 0)), New(15*time.Minute)
 		resolve(t, table, []string{"m"})
 		stamps := make([]int64, 40)
+		saved := 1 + random.IntN(len(stamps))
 		for i := range stamps {
+			if i == saved && seed%2 == 0 {
+				table.BeginRewind()
+			}
 			stamps[i] = 19e17 + int64(i)*10e9 - random.Int64N(1<<(30+random.IntN(9)))
 			suspect(table, 0, stamps[i])
 		}
-		saved := 1 + random.IntN(len(stamps))
 		dictionary, history := pagesOf(table, slices.Max(stamps[:saved])+1)
 		table = load(t, dictionary, history)
 		for range 20 {
@@ -174,6 +177,23 @@ func TestAHistorySavedAfterItsCheckpointHidesNoRepeat(t *testing.T) {
 		if slices.ContainsFunc(stamps, func(stamp int64) bool { return !suspect(table, 0, stamp) }) {
 			t.Fatalf("seed %d: a repeat passes for new", seed)
 		}
+	}
+}
+
+func TestPointsThatComeWhileAHistoryIsSavedAreNoSuspectsInAReplay(t *testing.T) {
+	table := New(15 * time.Minute)
+	numbers := resolve(t, table, []string{"a", "b", "c"})
+	for _, number := range numbers {
+		suspect(table, number, 19e17)
+	}
+	suspect(table, 0, 19e17+16e9)
+	table.BeginRewind()
+	suspect(table, 2, 19e17+14e9)
+	suspect(table, 2, 19e17+15e9)
+	dictionary, history := pagesOf(table, 19e17+16e9+1)
+	table = load(t, dictionary, history)
+	if suspect(table, 2, 19e17+14e9) || !suspect(table, 2, 19e17) || !suspect(table, 0, 19e17+16e9) {
+		t.Error("a point from after the freeze is a suspect, or one from before it is not")
 	}
 }
 
