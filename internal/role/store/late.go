@@ -308,7 +308,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 
 // vacancies returns the poster's record of vacant time, and makes one if there is none.
 func (m *machine) vacancies() *annex.Vacancies {
-	room := vacancyShare * float64(m.store.budget.memory.Load()) / float64(max(1, len(m.store.host.Replicas())))
+	room := vacancyShare * float64(m.store.budget.memory.Load()) / float64(m.store.likelyLeads())
 	p := &m.poster
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -319,6 +319,17 @@ func (m *machine) vacancies() *annex.Vacancies {
 		p.vacanciesUntil = m.store.rt.Elapsed() + vacanciesLast
 	}
 	return p.vacancies
+}
+
+// likelyLeads returns how many groups the store leads, or would if it had its share. Only leaders have vacancies.
+func (s *Store) likelyLeads() int {
+	replicas, leading := s.host.Replicas(), 0
+	for _, r := range replicas {
+		if m, _ := r.Machine().(*machine); m != nil && m.Leading() {
+			leading++
+		}
+	}
+	return max(1, leading, len(replicas)/max(1, s.agent.View().Settings.Replicas))
 }
 
 // A lateBatch is the points of some calls that are compared together.
