@@ -36,8 +36,6 @@ type ledger struct {
 	// unsent is the share of the cores that is spare even beside sending, and liveShare that of live work.
 	unsent, liveShare float64
 
-	neighbours neighbours
-
 	published atomic.Pointer[spareFigures] // any task may read this
 }
 
@@ -57,7 +55,6 @@ func (l *ledger) open(machine *Machine, now time.Duration) {
 	*l = ledger{machine: machine, readAt: now, countedAt: now, spare: 1, spareNow: 1, unsent: 1, unused: 1, usuallyUnused: 1}
 	if machine.Used != nil {
 		l.accounted = machine.Used()
-		l.neighbours.usedThen = l.accounted
 	}
 	if machine.Idle != nil {
 		l.idle, l.usuallyUnused = machine.Idle(), 0 // A process that has just started has yet to meet its work.
@@ -102,9 +99,6 @@ func (l *ledger) countSpare(now time.Duration) {
 		*share += (float64(used)/float64(period)/l.machine.capacity() - *share) * min(1, float64(period)/float64(span))
 	}
 	idled := idle - l.idle
-	if l.machine.Used != nil {
-		l.neighbours.count(time.Duration(float64(period)*l.machine.capacity()), idled, l.accounted)
-	}
 	average(&l.spare, idled+l.yieldable+l.sent, spareSpan)
 	average(&l.spareNow, idled+l.vacant+l.sent, nowSpan)
 	average(&l.unsent, idled+l.vacant, trafficSpan)

@@ -177,9 +177,6 @@ func (s *Scheduler) charge(q *queue, cost, now time.Duration) {
 // bill is charge for time that the process has used itself.
 func (s *Scheduler) bill(q *queue, cost time.Duration, vacant bool, now time.Duration) {
 	s.charge(q, cost, now)
-	if q.class == Upkeep {
-		s.restAfter(cost, s.weight(q, now), now)
-	}
 	// Short queries and flushes follow the load closely, and cannot be put off.
 	canWait := q.class != Query && q.class != Flush && q.arrears(now) == 0
 	s.ledger.bill(cost, vacant && q.class != Query, canWait)
@@ -203,11 +200,6 @@ func (s *Scheduler) await(j *Job, now time.Duration) {
 	q, limit := j.queue, sched.Forever
 	if !q.class.reads() {
 		limit = longestWait
-	}
-	if rest := s.restLeft(q, now); rest > 0 {
-		s.wakeFirst(now)
-		s.unlocked(func() { sched.Sleep(s.rt, min(rest, longestWait)) })
-		now = s.rt.Elapsed()
 	}
 	j.since, j.place = now, j.nextPlace(now)
 	q.waiting = insertBy(q.waiting, j, func(j *Job) time.Duration { return j.place })
