@@ -5,7 +5,7 @@ var trueCounts = directed("role/query", "TestEveryRowIsWhatTheRegisterTrulyCount
 var energyBugs = []bug{
 	{"the middle of a long false spell is not marked", trueCounts, []edit{
 		{"storage/energy/chain.go", "earlier(hourOf(of.From), longestSpell+1), To: later(hourOf(lastEnd), longestSpell+hour)", "of.From, To: lastEnd"},
-		{"storage/energy/chain.go", "const Margin = longestSpell + 2*hour", "const Margin = 2 * widestWrap"},
+		{"role/query/energy_edges.go", "energy.Margin, energy.Margin", "hold, hold"},
 	}},
 	{"the sound step that undoes a fall is not marked", trueCounts, []edit{
 		{"storage/energy/estimate.go", "n.markReturns(links)", ""},
