@@ -32,9 +32,9 @@ groups:
       - alert: WattshedRefusalsRising
         # A fleet may always have some faulty meters, so the share of the last day is the measure.
         expr: >-
-          sum by (job) (rate(wattshed_points_refused_total{reason=~"future|invalid|conflict|too_old"}[10m]))
+          sum by (job) (rate(wattshed_points_refused_total{reason=~"future|invalid|conflict|too_old|forbidden"}[10m]))
           / sum by (job) (rate(wattshed_points_accepted_total[10m]))
-          > 0.001 + 2 * sum by (job) (rate(wattshed_points_refused_total{reason=~"future|invalid|conflict|too_old"}[1d]))
+          > 0.001 + 2 * sum by (job) (rate(wattshed_points_refused_total{reason=~"future|invalid|conflict|too_old|forbidden"}[1d]))
           / sum by (job) (rate(wattshed_points_accepted_total[1d]))
         for: 5m
         labels: {severity: ticket}

@@ -30,4 +30,6 @@ the client would need a library for it. `format=columns` (`e99ff1cb`) is 8 bytes
 | `Readings` | 2.5 to 2.8 | 2.3 |
 | `ReadingRuns` | 10.1 to 11.3 | 0.2 |
 
+A reader that stops early, as SQL's `LIMIT` does, never sees the ending. So the range, the doubts and the losses also come before the rows that they concern.
+
 The servers now bind. They decode each point, code it for the router, and decode it again.

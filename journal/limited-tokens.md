@@ -25,6 +25,17 @@ Energy in own time still depends on the readings just outside it, since otherwis
 The seeded test found two bugs in the first version. A page of newest rows could end within a meter, and the second reading then missed the time between two pages (1 seed in 400), so such pages now keep meters whole.
 A feed whose prefix lay outside the token's had no view, and panicked. A third was found by reading: PromQL's pooled sums have steps with an origin, which a sum over tested meters cannot have.
 
+## What it costs
+
+`BenchmarkLimitedTokens` has 100,000 meters, of which one in 50 has changed its retailer. It asks ten questions with each of three limits, in turn with the same filter by hand, on four cores.
+
+| Version | A limited token's time, over that by hand |
+|---|---|
+| The first; one run | 0.86 to 1.05, but for 1.20 in one `voltage` of only two samples, and **1.31 and 1.50** for PromQL's `max(max_over_time(…))` |
+| Now; three runs of 15 samples | 0.85 to 1.09, and 0.93 to 1.00 for that expression |
+
+PromQL kept that expression from the stores, to take it from the totals that files keep. Those cannot serve a limit by label, so the router then got a row for each meter. The choice now knows of the limit.
+
 ## Where the limit is kept
 
 New fields in the view's tokens would be dropped by a program that does not know them, leaving a full token. So the limit is spelled inside the scope, as `read?prefix=north%2F`. An older program sees a scope that allows nothing, and this one refuses a limit that it cannot parse.

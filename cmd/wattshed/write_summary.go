@@ -28,6 +28,7 @@ var refusalAdvice = map[client.Reason]string{
 	client.TooOld:       "older than the cluster's max-age; `wattshed import` loads history, and --shift-to replays an old CSV recording now",
 	client.Future:       "stamped ahead of the cluster's clock; check the zone or the precision",
 	client.Conflict:     "the point is stored with another value, which stands",
+	client.Forbidden:    "outside the prefix to which the token is limited",
 	client.Invalid:      "not understood",
 	client.Unavailable:  "not acknowledged in time; send the file again",
 	client.Overloaded:   "the cluster was too busy; send the file again",

@@ -1,4 +1,4 @@
-// Package clients tests that InfluxDB's own clients write to Wattshed unchanged.
+// Package clients tests that InfluxDB's own clients write to Wattshed unchanged, and times the Go client's long reads.
 package clients
 
 import (

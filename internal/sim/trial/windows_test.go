@@ -123,6 +123,32 @@ func (g *grid) checkLabelledRows() {
 	})
 }
 
+// checkOwnLatest requires a limited reader to get the last own row of each meter that is its own at the end of a range. The range may end
+// before a meter's return to the feeder, or just after it.
+func (g *grid) checkOwnLatest() {
+	const bucket = int64(time.Second)
+	p := plan.Plan{}.Reduced(plan.Last{})
+	p.To, p.Access = point.AlignDown(g.Now()-g.Random.Int64N(int64(g.Elapsed()))/2, bucket)-2*bucket, plan.Access{Labels: []plan.Test{plan.Is("feeder", "F0", "F1")}}
+	owns := func(meter string, at int64) bool {
+		return p.Access.Owns([]string{"feeder"}, []string{g.feederAt(querytest.Point{Meter: meter, Time: at})})
+	}
+	want := map[string]int64{}
+	for _, stored := range g.points {
+		if stored.Time < p.To && owns(stored.Meter, stored.Time) && owns(stored.Meter, p.To-1) {
+			want[stored.Meter] = point.AlignDown(stored.Time, bucket)
+		}
+	}
+	g.run("asking for a limited reader's last rows", func(h *host) error {
+		rows, err := keyedFigures(h, p, func(*query.Rows, int) float64 { return 1 })
+		got := map[string]int64{}
+		for key := range rows {
+			got[key.meter] = point.AlignDown(key.time, bucket)
+		}
+		g.require(err != nil || len(rows) == len(want) && maps.Equal(got, want), "%+v gave\n%v, and should give\n%v", p, rows, want)
+		return err
+	})
+}
+
 // keyedFigures adds up a figure of each row of a plan's answer.
 func keyedFigures(h *host, p plan.Plan, figure func(rows *query.Rows, i int) float64) (map[sampleKey]float64, error) {
 	answer, err := h.reader.Run(query.WithAccess(context.Background(), p.Access), p)
@@ -160,6 +186,9 @@ func TestWindowsAndLabelledRowsAreRightThroughCutoversImportsAndFaults(t *testin
 						g.relabel()
 					case s.Chance(0.1): //nolint:gocritic // Each case draws anew.
 						g.checkLabelledRows()
+						for range 3 {
+							g.checkOwnLatest()
+						}
 					case g.checkWindows():
 						answered++
 					}
