@@ -38,6 +38,9 @@ const (
 	unreadyHeader = "Wattshed-Unready"
 	// groupsFullHeader is on a refusal for which the stores are to blame. Going to another router would only add new connections to the load.
 	groupsFullHeader = "Wattshed-Groups-Full"
+	// robbedHeader is on the answers of a router whose host takes much of its time. Such a spell lasts for about avoidFor.
+	robbedHeader = "Wattshed-Robbed"
+	avoidFor     = 15 * time.Second
 )
 
 // A router is one of a Config's URLs.
@@ -47,6 +50,8 @@ type router struct {
 	failed    atomic.Bool
 	recheckAt atomic.Int64
 	readyAt   atomic.Int64 // when a check or an answer last showed it ready, in Unix nanoseconds
+	// avoidedUntil is when a robbed router is next tried, in Unix nanoseconds.
+	avoidedUntil atomic.Int64
 	// reached is set once the URL has given an answer, and unfit if it has failed the checks of TLS.
 	reached, unfit atomic.Bool
 
@@ -120,6 +125,8 @@ func (r *routers) pick(tried *tour) *router {
 		switch candidate := r.list[(first+i)%len(r.list)]; {
 		case candidate.failed.Load():
 			r.recheck(candidate)
+			fallthrough
+		case candidate.isAvoided():
 			if !r.inOrder {
 				r.turn.Add(1) // or the next router would get this one's share too
 			}
@@ -133,6 +140,21 @@ func (r *routers) pick(tried *tour) *router {
 	}
 	*tried = nil
 	return r.pick(tried)
+}
+
+func (to *router) isAvoided() bool { return time.Now().UnixNano() < to.avoidedUntil.Load() }
+
+// avoid keeps requests off a robbed router for a while. It does so for only a third of the routers, since the rest must have room.
+func (r *routers) avoid(robbed *router) {
+	avoided := 0
+	for _, to := range r.list {
+		if to.isAvoided() {
+			avoided++
+		}
+	}
+	if avoided < (len(r.list)+1)/3 {
+		robbed.avoidedUntil.Store(time.Now().Add(avoidFor).UnixNano())
+	}
 }
 
 // moveOn makes a home of the router after one that has refused. Going back would only add to that one's load.

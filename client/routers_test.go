@@ -79,6 +79,7 @@ func TestAWriteStaysUnlessItsRouterAloneIsSilent(t *testing.T) {
 type switchedRouter struct {
 	url                        string
 	stopping, unready, refuses atomic.Bool
+	robbed                     atomic.Bool
 	writes, checks             atomic.Int64
 }
 
@@ -87,6 +88,9 @@ func newSwitchedRouter(t *testing.T) *switchedRouter {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.stopping.Load() {
 			w.Header().Set(stoppingHeader, "true")
+		}
+		if s.robbed.Load() {
+			w.Header().Set(robbedHeader, "true")
 		}
 		if s.unready.Load() {
 			w.Header().Set(unreadyHeader, "true")
@@ -117,6 +121,25 @@ func writeUntil(t *testing.T, c *Client, what string, done func() bool) {
 		}
 		time.Sleep(recheckEvery / 10)
 	}
+}
+
+func TestAClientAvoidsAThirdOfItsRoutersWhileTheyAreRobbed(t *testing.T) {
+	t.Parallel()
+	home, next, last := newSwitchedRouter(t), newSwitchedRouter(t), newSwitchedRouter(t)
+	c := mustNew(t, Config{URLs: []string{home.url, next.url, last.url}, InOrder: true})
+	writeTen := func(want ...int64) {
+		t.Helper()
+		for range 10 {
+			assertEqual(t, writeLine(t, c), 0)
+		}
+		assertEqual(t, []int64{home.writes.Swap(0), next.writes.Swap(0), last.writes.Swap(0)}, want)
+	}
+	home.robbed.Store(true)
+	next.robbed.Store(true)
+	writeTen(1, 9, 0)
+	home.robbed.Store(false)
+	c.routers.list[0].avoidedUntil.Add(-int64(avoidFor))
+	writeTen(10, 0, 0)
 }
 
 func TestAClientLeavesARouterThatStopsAndReturnsOnceItIsReady(t *testing.T) {

@@ -15,6 +15,7 @@ type gauges struct {
 	// The time that background work had taken at the last report, and when that was.
 	background, reported time.Duration
 	work                 workMeter
+	robbery              robbery
 }
 
 // Router is what a node's router has to tell control.
@@ -33,6 +34,8 @@ func (n *Node) measure(report *cluster.Report) {
 		report.Lines, report.Problems = (*router).Lines(), append(report.Problems, (*router).Problems()...)
 	}
 	report.Usage.Work = g.work.read(n.Agent.Scheduler, now)
+	g.robbery.note(report.Usage.Stolen)
+	n.Agent.SetRobbed(n.IsRobbed())
 	if n.Host == nil {
 		return
 	}
@@ -43,6 +46,22 @@ func (n *Node) measure(report *cluster.Report) {
 	used := stats[admit.Flush].Used + stats[admit.CatchUp].Used + stats[admit.Upkeep].Used + stats[admit.Scan].Used
 	report.Usage.Background = float64(used-g.background) / float64(now-g.reported) / float64(n.Agent.Scheduler.Cores())
 	g.background, g.reported = used, now
+}
+
+// IsRobbed reports whether the node's host takes so much of its time that requests would do better elsewhere.
+func (n *Node) IsRobbed() bool { return n.gauges.robbery.on.Load() }
+
+// robbery follows the time that a hypervisor takes. It takes that in stalls, which make requests late even on a node with time to spare.
+// A node that is merely full loses up to a fifth. See journal/robbed-routers.md.
+type robbery struct {
+	stolen float64 // a mean of the last few reports
+	on     atomic.Bool
+}
+
+func (r *robbery) note(stolen float64) {
+	const begins, ends = 0.25, 0.12
+	r.stolen += (stolen - r.stolen) / 2
+	r.on.Store(r.stolen > begins || r.on.Load() && r.stolen > ends)
 }
 
 // workSpan is about how far back a report's Work looks. Flushes and seals come in bursts, which it has to outlast.

@@ -61,22 +61,26 @@ func (it item) appendTo(dst []byte) []byte {
 	return dst
 }
 
-func headOf(wantsReceipt bool) []byte {
-	if wantsReceipt {
-		return []byte{frameVersion, 1}
-	}
-	return []byte{frameVersion, 0}
-}
+// flags are what a frame says of its sender.
+type flags uint8
+
+const (
+	wantsReceipt flags = 1 << iota
+	isRobbed
+	flagsLimit
+)
+
+func headOf(f flags) []byte { return []byte{frameVersion, byte(f)} }
 
 var errMalformed = errors.New("a relayed frame is malformed")
 
 // readFrame returns items whose bodies are parts of the frame.
-func readFrame(frame []byte) (wantsReceipt bool, items []item, _ error) {
+func readFrame(frame []byte) (f flags, items []item, _ error) {
 	r := varint.Reader{Rest: frame}
 	if r.Uint() != frameVersion {
 		r.Fail()
 	}
-	wantsReceipt = r.Below(2) == 1
+	f = flags(r.Below(int(flagsLimit)))
 	for len(r.Rest) > 0 {
 		var it item
 		it.leg = leg(r.Below(int(legs)))
@@ -87,7 +91,7 @@ func readFrame(frame []byte) (wantsReceipt bool, items []item, _ error) {
 		items = append(items, it)
 	}
 	if r.Bad {
-		return false, nil, errMalformed
+		return 0, nil, errMalformed
 	}
-	return wantsReceipt, items, nil
+	return f, items, nil
 }

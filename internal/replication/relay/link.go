@@ -52,7 +52,7 @@ type link struct {
 	owed   int
 	owedAt time.Duration
 
-	silent               bool
+	silent, robbed       bool
 	outUntil, greetingAt time.Duration
 	// blockedUntil has the stores that the peer, as a relay, could not reach.
 	blockedUntil map[string]time.Duration
@@ -118,11 +118,29 @@ func (l *link) receiptAt() time.Duration {
 
 // usable reports whether calls may go over a link. It greets a peer that is silent.
 func (r *Relays) usable(l *link, now time.Duration) bool {
-	if l.silent && now >= l.greetingAt {
+	if l.silent {
+		r.greet(l, now)
+	}
+	return !l.silent && now >= l.outUntil
+}
+
+// greet asks a peer for a frame, at most once in greetingPause.
+func (r *Relays) greet(l *link, now time.Duration) {
+	if now >= l.greetingAt {
 		l.greets, l.greetingAt = true, now+greetingPause
 		r.schedule(l, now)
 	}
-	return !l.silent && now >= l.outUntil
+}
+
+// flagsFor returns those of a link's next frame.
+func (r *Relays) flagsFor(l *link) (f flags) {
+	if l.greets {
+		f |= wantsReceipt
+	}
+	if r.robbed.Load() {
+		f |= isRobbed
+	}
+	return f
 }
 
 // giveUp leaves a peer out, and bounces the calls that it was to answer.
@@ -199,7 +217,7 @@ func (r *Relays) review(frames []frame, now time.Duration) []frame {
 	r.wakeAt = sched.Forever
 	r.busy = slices.DeleteFunc(r.busy, func(l *link) bool {
 		if now >= min(l.due, l.receiptAt()) {
-			frames = append(frames, frame{l, headOf(l.greets), l.outbox})
+			frames = append(frames, frame{l, headOf(r.flagsFor(l)), l.outbox})
 			l.outbox, l.due, l.greets, l.sentAt = make([]byte, 0, len(l.outbox)), sched.Forever, false, now
 		}
 		next := min(l.due, l.receiptAt(), l.silentAt())

@@ -221,6 +221,33 @@ func TestARelayIsUsedAgainOnceItIsHeard(t *testing.T) {
 	})
 }
 
+func TestARobbedRouterRelaysForNobodyUntilItIsWell(t *testing.T) {
+	inCrowd(t, func(c *crowd) {
+		team := []*member{c.routers[3], c.routers[7], c.routers[11], c.routers[15]}
+		relaying := func() (count int) {
+			for range 40 {
+				c.expect("as the relays change", team[2:], usualWait) // The first two send nothing of their own.
+			}
+			for _, m := range team {
+				m.passed.Store(0)
+			}
+			c.expect("afterwards", team[2:], usualWait)
+			return len(slices.DeleteFunc(slices.Clone(team), func(m *member) bool { return m.Passed() == 0 }))
+		}
+		for i, want := range []int{3, 2, 2, 2} {
+			if team[i].SetRobbed(true); relaying() != want || team[0].Passed() > 0 {
+				t.Errorf("with %d robbed, %d relay", i+1, relaying())
+			}
+		}
+		for _, m := range team {
+			m.SetRobbed(false)
+		}
+		if got := relaying(); got != len(team) {
+			t.Errorf("afterwards %d relay", got)
+		}
+	})
+}
+
 func TestARelayThatIsCutOffFromAStoreCostsOneWait(t *testing.T) {
 	inCrowd(t, func(c *crowd) {
 		others := c.routers[:15]
@@ -279,17 +306,17 @@ func TestRelaysAreUsedOnlyWhereTheyPayAndAreUnderstood(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(item{leg: fromStore, id: 7, other: "r00", code: rpc.Overloaded, body: [][]byte{{1}, {2}}}.appendTo(headOf(true)))
+	f.Add(item{leg: fromStore, id: 7, other: "r00", code: rpc.Overloaded, body: [][]byte{{1}, {2}}}.appendTo(headOf(wantsReceipt)))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		wantsReceipt, items, err := readFrame(frame)
+		said, items, err := readFrame(frame)
 		if err != nil {
 			return
 		}
-		again := headOf(wantsReceipt)
+		again := headOf(said)
 		for _, it := range items {
 			again = it.appendTo(again)
 		}
-		if wants, read, err := readFrame(again); err != nil || wants != wantsReceipt || fmt.Sprint(read) != fmt.Sprint(items) {
+		if wants, read, err := readFrame(again); err != nil || wants != said || fmt.Sprint(read) != fmt.Sprint(items) {
 			t.Errorf("%v comes back as %v: %v", items, read, err)
 		}
 	})

@@ -10,6 +10,7 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,7 @@ type Relays struct {
 	lost []awaited
 
 	passed, busyUntil atomic.Int64
+	robbed            atomic.Bool
 }
 
 // New returns a node's Relays, which serve the other nodes from then on.
@@ -81,6 +83,9 @@ func (r *Relays) TeamIsBusy() bool { return int64(r.rt.Elapsed()) < r.busyUntil.
 // Passed counts the calls that this router has passed on for others.
 func (r *Relays) Passed() int64 { return r.passed.Load() }
 
+// SetRobbed says whether this node's host takes much of its time. It then relays for nobody, since its whole team would wait for it.
+func (r *Relays) SetRobbed(robbed bool) { r.robbed.Store(robbed) }
+
 // Choose returns the relay for a write of some size to a group's leader, which may be this node. It returns "" if the write is to go by itself.
 func (r *Relays) Choose(group timeline.GroupID, store string, size int) (via string) {
 	if size >= smallCall || store == r.self || !r.endpoint.Beat().IsStriking() {
@@ -91,14 +96,39 @@ func (r *Relays) Choose(group timeline.GroupID, store string, size int) (via str
 	r.roster.update(r.view(), r.self)
 	now := r.rt.Elapsed()
 	for mate := range r.roster.relaysOf(group) {
-		if mate == r.self && r.usable(r.link(store), now) {
+		switch l := r.link(mate); {
+		case r.isExcused(mate, now):
+		case mate == r.self && r.usable(r.link(store), now):
 			return mate
-		}
-		if l := r.link(mate); mate != r.self && r.usable(l, now) && now >= l.blockedUntil[store] {
+		case mate != r.self && r.usable(l, now) && now >= l.blockedUntil[store]:
 			return mate
 		}
 	}
 	return ""
+}
+
+// isExcused reports whether a member is to relay nothing because it is robbed. At most half of a team are, or the rest would have too much.
+func (r *Relays) isExcused(member string, now time.Duration) bool {
+	if !r.isRobbed(member) {
+		return false
+	}
+	if member != r.self {
+		r.greet(r.link(member), now) // It may send no frame otherwise, and so never say that it is well again.
+	}
+	before := 0
+	for _, mate := range r.roster.team[:slices.Index(r.roster.team, member)] {
+		if r.isRobbed(mate) {
+			before++
+		}
+	}
+	return before < len(r.roster.team)/2
+}
+
+func (r *Relays) isRobbed(member string) bool {
+	if member == r.self {
+		return r.robbed.Load()
+	}
+	return r.link(member).robbed
 }
 
 // Call makes a write through a relay, as rpc.Endpoint.CallWhile does without one.
@@ -130,7 +160,7 @@ func (r *Relays) ask(l *link, leg leg, call awaited, body [][]byte, now time.Dur
 
 // receive takes a frame from any node. It runs on the connection's reader.
 func (r *Relays) receive(frame *rpc.Request) {
-	wantsReceipt, items, err := readFrame(frame.Body)
+	flags, items, err := readFrame(frame.Body)
 	if err != nil {
 		return
 	}
@@ -140,7 +170,8 @@ func (r *Relays) receive(frame *rpc.Request) {
 		r.roster.update(r.view(), r.self)
 		l := r.link(frame.From)
 		l.hear(now)
-		if wantsReceipt {
+		l.robbed = flags&isRobbed != 0
+		if flags&wantsReceipt != 0 {
 			r.schedule(l, now)
 		}
 		for _, it := range items {

@@ -102,6 +102,7 @@ func (d *door) announce(n *node.Node, server *front.Server, name string) {
 	for wasReady := false; d.stop.Err() == nil; time.Sleep(readyEvery) {
 		ready := n.Ready() == nil
 		server.SetReady(ready)
+		server.SetRobbed(n.IsRobbed())
 		if ready && !wasReady {
 			for _, other := range n.Agent.View().Routers() {
 				if other.Name != name {

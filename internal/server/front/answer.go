@@ -87,6 +87,9 @@ func (s *Server) appendHead(dst []byte, status int, ending bool) []byte {
 	if s.unready.Load() {
 		dst = append(dst, "\r\n"+UnreadyHeader+": true"...)
 	}
+	if s.robbed.Load() {
+		dst = append(dst, "\r\n"+RobbedHeader+": true"...)
+	}
 	if ending && s.stopping.Load() {
 		dst = append(dst, "\r\n"+StoppingHeader+": true"...)
 	}

@@ -23,6 +23,8 @@ const (
 	StoppingHeader = "Wattshed-Stopping"
 	// UnreadyHeader is on the answers of a node that fails /ready.
 	UnreadyHeader = "Wattshed-Unready"
+	// RobbedHeader is on the answers of a router whose host takes much of its time.
+	RobbedHeader = "Wattshed-Robbed"
 	// GroupsFullHeader is on a refusal that any other router would give too.
 	GroupsFullHeader = "Wattshed-Groups-Full"
 )
@@ -52,6 +54,9 @@ func (s *Server) ends(c *conn, now time.Duration) bool {
 
 // SetReady tells the server whether its node is ready.
 func (s *Server) SetReady(ready bool) { s.unready.Store(!ready) }
+
+// SetRobbed tells the server whether its host takes much of its time.
+func (s *Server) SetRobbed(robbed bool) { s.robbed.Store(robbed) }
 
 // Redeal tells the server that another router has become ready. One that has had no write has nothing to give up.
 func (s *Server) Redeal() {

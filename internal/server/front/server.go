@@ -93,7 +93,7 @@ type Server struct {
 	accepts int // only the one goroutine that accepts uses it
 
 	stopping        atomic.Bool
-	unready         atomic.Bool
+	unready, robbed atomic.Bool
 	lastWrite, news atomic.Int64 // in elapsed time, or 0
 }
 
@@ -188,6 +188,9 @@ func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.
 	}
 	if s.stopping.Load() {
 		w.Header().Set(StoppingHeader, "true")
+	}
+	if s.robbed.Load() {
+		w.Header().Set(RobbedHeader, "true")
 	}
 	if s.unready.Load() {
 		w.Header().Set(UnreadyHeader, "true")
