@@ -39,6 +39,7 @@ func (n *Node) measure(report *cluster.Report) {
 	if n.Host == nil {
 		return
 	}
+	n.Host.Robbed.Store(n.IsRobbed())
 	if report.Usage.DiskFree = n.Host.ReportedFree(report.Usage); now == g.reported {
 		return
 	}

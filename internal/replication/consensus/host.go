@@ -82,7 +82,9 @@ type Host struct {
 	restoring atomic.Uint64                  // while a copy is restored, the first segment of its new entries
 	draining  atomic.Bool
 	// Hidden is set while callers may not reach the node, so that its replicas ask for no lead.
-	Hidden   atomic.Bool
+	Hidden atomic.Bool
+	// Robbed is set while the node's host takes much of its time. It then counts as short of time.
+	Robbed   atomic.Bool
 	stuck    atomic.Bool
 	carrying atomic.Bool
 	free     atomic.Int64 // bytes of the disk
