@@ -233,11 +233,11 @@ func (t *trial) stallDisk(h *host) {
 	h.machine.Disk.Stall(0)
 }
 
-// overwork gives the autopilot a reason to act.
+// overwork gives the autopilot a reason to act. Half of the time its host is to blame, so that it gives up its leads too.
 func (t *trial) overwork(h *host) {
-	h.cpu = 0.99
+	h.cpu, h.stolen = 0.99, pick(t.World, 0, 0.5)
 	t.calmed.Await(t, 25*time.Second, func() bool { return t.calm })
-	h.cpu = 0
+	h.cpu, h.stolen = 0, 0
 }
 
 func (t *trial) spoilBucket(*host) {

@@ -48,6 +48,35 @@ func TestAStoreThatAnswersSlowlyGivesUpWhatItLeads(test *testing.T) {
 	}
 }
 
+func TestAStoreLeadsNothingWhileItsHostRobsIt(test *testing.T) {
+	eachSeed(test, breadth.Of[uint64](1, 4), controlApart(4), func(t *trial) {
+		var longest time.Duration
+		var refusals int
+		t.Go(func() { t.probe(&longest, &refusals) })
+		t.Sleep(3 * time.Second)
+		robbed := pick(t.World, t.with(cluster.Store)...)
+		busyLeads := func() (count int) {
+			for id := range t.routersView().Front() {
+				if r := robbed.node.Host.Replica(id); r != nil && r.Leads() != 0 {
+					count++
+				}
+			}
+			return count
+		}
+		before := busyLeads()
+		robbed.cpu, robbed.stolen = 0.6, 0.4
+		t.Sleep(10 * time.Second)
+		soon := busyLeads()
+		t.Sleep(30 * time.Second)
+		later := busyLeads()
+		robbed.cpu, robbed.stolen = 0, 0
+		t.Sleep(15 * time.Second)
+		if before == 0 || soon+later > 0 || busyLeads() != before || refusals > 0 {
+			t.Fail(fmt.Errorf("it led %d groups, then %d and %d, and at last %d, with %d refusals", before, soon, later, busyLeads(), refusals))
+		}
+	})
+}
+
 func TestAStoreThatRoutersCannotReachGivesUpWhatItLeadsWithNoTraffic(test *testing.T) {
 	err := sim.Run(*firstSeed, func(w *sim.World) {
 		t := plainTrial(w, nil)
