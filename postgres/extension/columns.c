@@ -114,3 +114,10 @@ Var *ws_variable(Source *source, AttrNumber number) {
 	get_atttypetypmodcoll(planner_rt_fetch(source->rel->relid, source->root)->relid, number, &type, &modifier, &collation);
 	return makeVar(source->rel->relid, number, type, modifier, collation, 0);
 }
+
+bool ws_needs_content(Source *source, Content content) {
+	for (AttrNumber number = 1; number <= source->rel->max_attr; number++)
+		if (source->columns[number].content == content && ws_is_needed(source, number))
+			return true;
+	return false;
+}

@@ -58,16 +58,9 @@ static double count_seconds(Source *source, List *filters) {
 	return Max(Min(seconds, most), 1);
 }
 
-static bool needs(Source *source, Content content) {
-	for (AttrNumber number = 1; number <= source->rel->max_attr; number++)
-		if (source->columns[number].content == content && ws_is_needed(source, number))
-			return true;
-	return false;
-}
-
 static double count_rows(Source *source, double meters, double seconds) {
 	double step = source->table == READINGS ? POINT_SECONDS : BUCKET_SECONDS;
-	if (source->table == LATEST || source->table == LABELS)
+	if (source->table == LATEST || source->table == LABELS || source->only_last)
 		return meters;
 	if (!source->merged)
 		return meters * Max(seconds / step, 1);
@@ -75,7 +68,7 @@ static double count_rows(Source *source, double meters, double seconds) {
 	ListCell *cell;
 	foreach (cell, source->grains)
 		steps = Max(steps, seconds / Max(ws_grain_seconds(lfirst(cell)), step));
-	double groups = needs(source, HOLDS_METER) ? meters : needs(source, HOLDS_LABEL) ? meters / METERS_OF_A_NAME : 1;
+	double groups = ws_needs_content(source, HOLDS_METER) ? meters : ws_needs_content(source, HOLDS_LABEL) ? meters / METERS_OF_A_NAME : 1;
 	return Max(groups, 1) * Max(steps, 1);
 }
 

@@ -60,30 +60,51 @@ static int strategy_of(Content content, Oid operator, Oid collation, Oid type) {
 	}
 }
 
-/* day_of returns the grain of an expression that is the date of the row's time, or NIL. */
-static List *day_of(Source *source, Node *e) { return exprType(e) == DATEOID ? ws_grain(source, e) : NIL; }
-
-static Filter *comparison(Source *source, OpExpr *clause, bool commuted) {
-	Node *subject = list_nth(clause->args, commuted), *value = list_nth(clause->args, !commuted);
-	List *day = exprType(value) == DATEOID ? day_of(source, subject) : NIL;
-	Column column = day ? (Column){HOLDS_TIME, ""} : ws_column(source, subject);
-	int strategy = strategy_of(column.content, clause->opno, clause->inputcollid, exprType(value));
-	if (!strategy || !is_known_at_start(source, value))
+/* by_date takes a comparison of the time's date, or of the start of its day, week or month, for one of dates. */
+static Filter *by_date(Source *source, Node *subject, int strategy, Node *value) {
+	Oid type = exprType(value);
+	int more_days;
+	List *day = ws_date_grain(source, subject, &more_days);
+	if (!day || (type != DATEOID && type != exprType(subject)))
 		return NULL;
-	strategy = commuted ? BTMaxStrategyNumber + 1 - strategy : strategy;
-	Filter *filter = ws_new_filter(column, tests[strategy], value);
+	if (exprType(subject) != DATEOID) { /* The value's time of day is dropped, so its own date may pass. */
+		strategy += strategy == BTLessStrategyNumber ? 1 : strategy == BTGreaterStrategyNumber ? -1 : 0;
+		if (type != DATEOID)
+			value = (Node *)makeFuncExpr(type == TIMESTAMPOID ? F_DATE_TIMESTAMP : F_DATE_TIMESTAMPTZ, DATEOID, list_make1(value),
+				InvalidOid, InvalidOid, COERCE_EXPLICIT_CAST);
+	}
+	Filter *filter = ws_new_filter((Column){HOLDS_TIME, ""}, tests[strategy], value);
 	filter->day = day;
-	filter->loose = day != NIL;          /* Where clocks go back over midnight, a date is not one range. */
-	if (column.content == HOLDS_VALUE) { /* The cluster can only find the meters that have such a value. */
+	filter->more_days = more_days;
+	filter->loose = true; /* Where clocks go back over midnight, even a date is not one range. */
+	return filter;
+}
+
+/* for_table returns as much of a filter as the table can apply, or NULL. */
+static Filter *for_table(Source *source, Filter *filter) {
+	Content content = filter ? filter->column.content : HOLDS_NOTHING;
+	if (content == HOLDS_VALUE) { /* The cluster can only find the meters that have such a value. */
 		filter->loose = true;
 		return source->table == READINGS ? filter : NULL;
 	}
-	if (source->table != LATEST || column.content != HOLDS_TIME)
+	if (source->table != LATEST || content != HOLDS_TIME)
 		return filter;
 	/* An end to the range would change which row is last. A start only leaves out the meters that have been silent since. */
+	bool has_start = filter->test[0] != '<';
 	filter->test = ">=";
 	filter->loose = true;
-	return strategy >= BTEqualStrategyNumber ? filter : NULL;
+	return has_start ? filter : NULL;
+}
+
+static Filter *comparison(Source *source, OpExpr *clause, bool commuted) {
+	Node *subject = list_nth(clause->args, commuted), *value = list_nth(clause->args, !commuted);
+	Column column = ws_column(source, subject);
+	bool is_column = column.content != HOLDS_NOTHING;
+	int strategy = strategy_of(is_column ? column.content : HOLDS_TIME, clause->opno, clause->inputcollid, exprType(value));
+	if (!strategy || !is_known_at_start(source, value))
+		return NULL;
+	strategy = commuted ? BTMaxStrategyNumber + 1 - strategy : strategy;
+	return for_table(source, is_column ? ws_new_filter(column, tests[strategy], value) : by_date(source, subject, strategy, value));
 }
 
 /* is_only_prefix reports whether the pattern's one wildcard is a % at its end. */
@@ -114,7 +135,11 @@ static Filter *membership(Source *source, ScalarArrayOpExpr *clause) {
 	Node *array = lsecond(clause->args);
 	Oid type = get_element_type(exprType(array));
 	bool is_equality = strategy_of(column.content, clause->opno, clause->inputcollid, type) == BTEqualStrategyNumber;
-	return clause->useOr && is_text(column) && is_equality && is_known_at_start(source, array) ? ws_new_filter(column, "=", array) : NULL;
+	if (!clause->useOr || !is_equality || !(is_text(column) || type == TIMESTAMPTZOID) || !is_known_at_start(source, array))
+		return NULL;
+	Filter *filter = ws_new_filter(column, "=", array);
+	filter->loose = !is_text(column); /* Of a list of times, the cluster takes only the first and the last. */
+	return for_table(source, filter);
 }
 
 static Filter *absence(Source *source, NullTest *clause) {
@@ -236,11 +261,12 @@ void ws_append_values(StringInfo json, Datum value, Oid type, bool is_day) {
 	case TEXTOID:
 		append_text(json, TextDatumGetCString(value));
 		break;
-	case TEXTARRAYOID: {
+	case TEXTARRAYOID:
+	case TIMESTAMPTZARRAYOID: {
 		ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, NULL);
 		for (bool is_null; array_iterate(elements, &value, &is_null);)
 			if (!is_null)
-				append_text(json, TextDatumGetCString(value));
+				ws_append_values(json, value, type == TEXTARRAYOID ? TEXTOID : TIMESTAMPTZOID, false);
 		break;
 	}
 	case INT8OID:

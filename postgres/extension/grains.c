@@ -191,6 +191,18 @@ List *ws_grain(Source *source, Node *e) {
 	}
 }
 
+List *ws_date_grain(Source *source, Node *e, int *more_days) {
+	Oid function = function_of(e);
+	*more_days = 0;
+	if (function == F_DATE_TIMESTAMPTZ || function == F_DATE_TIMESTAMP)
+		return ws_grain(source, e);
+	int unit = function == F_DATE_TRUNC_TEXT_TIMESTAMPTZ || function == F_DATE_TRUNC_TEXT_TIMESTAMP ? unit_of(argument(e, 0)) : -1;
+	if (unit != DTK_DAY && unit != DTK_WEEK && unit != DTK_MONTH)
+		return NIL;
+	*more_days = unit == DTK_MONTH ? 30 : unit == DTK_WEEK ? 6 : 0;
+	return unit_grain(DTK_DAY, clock_of(source, argument(e, 1)));
+}
+
 double ws_grain_seconds(List *grain) { return intVal(list_nth(grain, GRAIN_SECONDS)); }
 
 const char *ws_grain_title(List *grain) { return strVal(list_nth(grain, GRAIN_TITLE)); }

@@ -23,6 +23,16 @@ Datum wattshed_stored(PG_FUNCTION_ARGS) {
 	ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("wattshed_stored cannot be called"));
 }
 
+PG_FUNCTION_INFO_V1(wattshed_finite);
+
+/* wattshed_finite guards a factor of a sum. An infinite one would need the sign of each point. */
+Datum wattshed_finite(PG_FUNCTION_ARGS) {
+	if (isinf(PG_GETARG_FLOAT8(0)))
+		ereport(ERROR, errcode(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE), errmsg("a sum of the cluster's values has an infinite factor"),
+			errhint("Leave out the rows that have it."));
+	return PG_GETARG_DATUM(0);
+}
+
 /* Uses is what a query looks at. */
 typedef struct Uses {
 	Source *source;
@@ -94,9 +104,10 @@ static bool merges_alike(Source *source, Aggref *aggregate) {
 
 static bool is_zero(Node *e) { return IsA(e, Const) && (((Const *)e)->constisnull || DatumGetFloat8(((Const *)e)->constvalue) == 0); }
 
-/* Terms takes apart the argument of a sum. It has the places of the columns that add up, and all else that the argument looks at. */
+/* Terms takes apart the argument of a sum. It has the places of the columns that add up, and of what multiplies them. factors has all that
+ * it looks at but those columns. */
 typedef struct Terms {
-	List *places, *factors;
+	List *places, *multipliers, *factors;
 } Terms;
 
 /* adds_up reports whether the sum of an expression is that expression of the sums, as with load * price, or a CASE of such products. */
@@ -124,7 +135,12 @@ static bool adds_up(Source *source, Node **place, Terms *terms) {
 	List *operands = ((OpExpr *)e)->args;
 	Terms trial = {0};
 	int side = function == F_FLOAT8MUL && !adds_up(source, (Node **)&linitial(operands), &trial);
-	terms->factors = lappend(terms->factors, list_nth(operands, !side));
+	Node **factor = (Node **)&lfirst(list_nth_cell(operands, !side));
+	terms->factors = lappend(terms->factors, *factor);
+	if (IsA(*factor, Const) && !((Const *)*factor)->constisnull && isinf(DatumGetFloat8(((Const *)*factor)->constvalue)))
+		return false;
+	if (function == F_FLOAT8MUL && !IsA(*factor, Const))
+		terms->multipliers = lappend(terms->multipliers, factor);
 	return adds_up(source, (Node **)&lfirst(list_nth_cell(operands, side)), terms);
 }
 
@@ -200,6 +216,14 @@ static bool is_only_tested(Source *source) {
 	return false;
 }
 
+bool ws_is_volatile(PlannerInfo *root) {
+	ListCell *cell;
+	foreach (cell, root->glob->subroots) /* Subqueries in expressions have been planned, and are no longer in the query's tree. */
+		if (lfirst(cell) && contain_volatile_functions((Node *)lfirst_node(PlannerInfo, cell)->parse))
+			return true;
+	return contain_volatile_functions((Node *)root->parse);
+}
+
 static bool collapses_rows(Query *query) {
 	bool is_grouped = query->hasAggs || query->groupClause || query->groupingSets;
 	return is_grouped || (query->distinctClause && !query->hasDistinctOn && !query->hasWindowFuncs);
@@ -240,6 +264,12 @@ static Expr *or_one(Expr *count) {
 	return (Expr *)either;
 }
 
+static void guard_factor(Source *source, Node **factor) {
+	Oid guard = own_function(source, "wattshed_finite", FLOAT8OID);
+	if (!IsA(*factor, FuncExpr) || ((FuncExpr *)*factor)->funcid != guard)
+		*factor = (Node *)makeFuncExpr(guard, FLOAT8OID, list_make1(*factor), InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
+}
+
 /* finish_partials changes aggregates in place, since the planner has pointers to the expressions around them. Their types stay. */
 static bool finish_partials(Node *e, Source *source) {
 	if (!e || !IsA(e, Aggref))
@@ -247,7 +277,10 @@ static bool finish_partials(Node *e, Source *source) {
 	Aggref *aggregate = (Aggref *)e;
 	Terms terms = {0};
 	ListCell *cell;
-	foreach (cell, source->table == READINGS && sums_terms(source, aggregate, &terms) ? terms.places : NIL) {
+	bool is_sum = sums_terms(source, aggregate, &terms);
+	foreach (cell, is_sum ? terms.multipliers : NIL)
+		guard_factor(source, lfirst(cell));
+	foreach (cell, is_sum && source->table == READINGS ? terms.places : NIL) {
 		Node **place = lfirst(cell);
 		*place = (Node *)stored(source, (Column){HOLDS_SUM, ws_column(source, *place).name});
 	}
@@ -280,7 +313,7 @@ void ws_merge(Source *source) {
 	RelOptInfo *rel = source->rel;
 	Uses uses = {.source = source, .matters_how_many = !is_only_tested(source)};
 	bool can_be_merged = source->table <= ENERGY && rel->reloptkind == RELOPT_BASEREL && root->parse->commandType == CMD_SELECT;
-	if (!can_be_merged || (uses.matters_how_many && !collapses_rows(root->parse)) || contain_volatile_functions((Node *)root->parse))
+	if (!can_be_merged || (uses.matters_how_many && !collapses_rows(root->parse)) || ws_is_volatile(root))
 		return;
 	if (tells_apart((Node *)root->processed_tlist, &uses) || tells_apart(root->parse->havingQual, &uses) ||
 		tells_apart((Node *)source->local, &uses) || joins_tell_apart(&uses))

@@ -25,6 +25,7 @@ static void size_table(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
 	pull_varattnos((Node *)rel->reltarget->exprs, rel->relid, &source->needed);
 	pull_varattnos((Node *)source->local, rel->relid, &source->needed);
 	ws_merge(source);
+	source->only_last = ws_needs_only_last(source);
 	rel->tuples = rel->rows = ws_estimate(source, rel->baserestrictinfo, INFINITY).rows;
 }
 
@@ -61,7 +62,7 @@ static void add_scan(Source *source, Estimate estimate, List *order, Relids oute
 /* offer_time_order is for a query that wants only the newest or the oldest few readings. The reader then searches from that end. */
 static void offer_time_order(Source *source, Estimate whole) {
 	PlannerInfo *root = source->root;
-	bool may_suit = source->table == READINGS && !source->merged && root->limit_tuples > 0 && root->query_pathkeys;
+	bool may_suit = source->table == READINGS && !source->merged && !source->only_last && root->limit_tuples > 0 && root->query_pathkeys;
 	PathKey *time = may_suit ? order_by(source, HOLDS_TIME) : NULL, *wanted = may_suit ? linitial(root->query_pathkeys) : NULL;
 	if (time && time->pk_eclass == wanted->pk_eclass && time->pk_opfamily == wanted->pk_opfamily)
 		add_scan(source, (Estimate){whole.rows, 2 * whole.startup, 4 * whole.total}, list_make1(wanted), source->rel->lateral_relids,

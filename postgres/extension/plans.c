@@ -79,6 +79,7 @@ static void add_filter(Clauses *clauses, Filter *filter) {
 	StringInfo json = makeStringInfo();
 	ws_append_column(json, filter->column);
 	appendStringInfo(json, ",\"test\":\"%s\",\"or_null\":%s", filter->test, filter->or_null ? "true" : "false");
+	appendStringInfo(json, ",\"more_days\":%d", filter->more_days);
 	clauses->filters = lappend(clauses->filters, list_make3(makeString(json->data), makeInteger(list_length(filter->values)), filter->day));
 	clauses->values = list_concat(clauses->values, filter->values);
 }
@@ -90,7 +91,7 @@ static Clauses sort_clauses(Source *source, List *restrictions) {
 		List *local = NIL, *found = ws_filters(source, list_make1(lfirst(cell)), &local);
 		Filter *filter = found ? linitial(found) : NULL;
 		clauses.local = list_concat(clauses.local, local);
-		if (!filter || !filter->day)
+		if (!filter || filter->column.content != HOLDS_TIME)
 			clauses.unpushed = list_concat(clauses.unpushed, local);
 		if (filter) {
 			add_filter(&clauses, filter);
@@ -112,7 +113,8 @@ ForeignScan *ws_plan(PlannerInfo *root, RelOptInfo *rel, Oid relation, ForeignPa
 	StringInfo members = makeStringInfo(), words = makeStringInfo();
 	appendStringInfo(members, "\"table\":\"%s\",\"merged\":%s,\"any_rows\":%s,\"first\":\"%s\",", ws_table_names[source->table],
 		source->merged ? "true" : "false", may_stop_early(source, path) ? "true" : "false", time_order);
-	appendStringInfoString(words, source->merged ? "merged rows" : "single rows");
+	appendStringInfo(members, "\"only_last\":%s,", source->only_last ? "true" : "false");
+	appendStringInfoString(words, source->merged ? "merged rows" : source->only_last ? "last rows" : "single rows");
 	if (time_order[0])
 		appendStringInfo(words, ", %s first", time_order);
 	List *contents = NIL;

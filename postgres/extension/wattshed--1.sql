@@ -6,6 +6,7 @@ CREATE FOREIGN DATA WRAPPER wattshed HANDLER wattshed_handler VALIDATOR wattshed
 
 -- The planner puts these in a query whose rows the stores merge. See merge.c.
 CREATE FUNCTION wattshed_stored(text) RETURNS float8 AS 'MODULE_PATHNAME' LANGUAGE C STABLE STRICT;
+CREATE FUNCTION wattshed_finite(float8) RETURNS float8 AS 'MODULE_PATHNAME' LANGUAGE C IMMUTABLE STRICT;
 CREATE AGGREGATE wattshed_count(int8) (SFUNC = int8pl, STYPE = int8, INITCOND = '0');
 CREATE AGGREGATE wattshed_avg(float8[]) (SFUNC = float8_combine, STYPE = float8[], FINALFUNC = float8_avg, INITCOND = '{0,0,0}');
 

@@ -79,6 +79,8 @@ typedef struct Source {
 	/* If merged is set, a row of the scan may stand for many of the table. grains then has the query's uses of time. */
 	bool merged;
 	List *grains;
+	/* only_last is set if each meter's last point will do for all. */
+	bool only_last;
 	/* stored has the placeholders for what the stores compute, and stored_columns a Column for each. */
 	List *stored, *stored_columns;
 	/* listing, if set, is the column of another table whose ids narrow the scan. */
@@ -97,6 +99,7 @@ extern Column ws_column(Source *source, Node *expression);
 extern Var *ws_variable(Source *source, AttrNumber number);
 extern void ws_append_column(StringInfo json, Column column);
 extern bool ws_is_needed(Source *source, AttrNumber number);
+extern bool ws_needs_content(Source *source, Content content);
 
 /* ws_is_joined reports whether a join looks at one of the source's columns. */
 extern bool ws_is_joined(Source *source, Var *var);
@@ -111,6 +114,8 @@ typedef struct Filter {
 	bool or_null;
 	/* day is the grain of a filter that compares the date of the time. Its value is then a date. */
 	List *day;
+	/* more_days is how many days after that one may pass too. */
+	int more_days;
 	/* loose is set if it lets through more rows than its clause. */
 	bool loose;
 } Filter;
@@ -126,6 +131,9 @@ extern void ws_append_values(StringInfo json, Datum value, Oid type, bool is_day
 /* ws_grain returns a node that describes such an expression, or NIL. */
 extern List *ws_grain(Source *source, Node *expression);
 
+/* ws_date_grain returns a day's grain if an expression is the time's date, or the midnight that begins a period of so many more days. */
+extern List *ws_date_grain(Source *source, Node *expression, int *more_days);
+
 /* ws_own_grain is that of the time itself, in a table whose rows are steps. */
 extern List *ws_own_grain(void);
 extern void ws_append_grain(StringInfo json, List *grain);
@@ -138,6 +146,13 @@ extern const char *ws_grain_title(List *grain);
 /* merge.c lets the stores add rows up, if the query cannot tell. */
 
 extern void ws_merge(Source *source);
+
+/* ws_is_volatile reports whether a query may give another result for each row that it looks at. */
+extern bool ws_is_volatile(PlannerInfo *root);
+
+/* last.c finds the queries that need only each meter's last point. */
+
+extern bool ws_needs_only_last(Source *source);
 
 /* joins.c finds the filters that joins imply. */
 

@@ -12,10 +12,10 @@ import (
 // The cluster gives points by meter. To give them by time, the reader fetches a window of time from the wanted end, and sorts it. Windows
 // grow while they hold little, and shrink when they hold too much.
 
-// windowBytes is the most that is sorted at once.
-const windowBytes = 1 << 20
-
 const (
+	// The room for a window's rows doubles with each that is well filled, so that a query which reads on needs few windows.
+	firstRoom, mostRoom = 1 << 20, 128 << 20
+
 	firstWindow = int64(time.Second)
 	microsecond = int64(time.Microsecond)
 )
@@ -26,10 +26,11 @@ type search struct {
 	chosen    choice
 	backwards bool
 	done      int64
+	room      int
 }
 
 func (s *scan) pointsByTime(chosen choice) error {
-	p := search{scan: s, chosen: chosen, backwards: s.First == "newest", done: chosen.from}
+	p := search{scan: s, chosen: chosen, backwards: s.First == "newest", done: chosen.from, room: firstRoom}
 	end, width := chosen.to, firstWindow
 	if p.backwards {
 		// The first window takes in all the future, which has next to no points.
@@ -46,14 +47,23 @@ func (s *scan) pointsByTime(chosen choice) error {
 		if width = min(covered, endOfTime/64); p.backwards {
 			width = min(width, max(firstWindow, time.Now().UnixNano()-p.done))
 		}
-		if rows == 0 {
+		bytes := p.bytesOf(rows)
+		if bytes > p.room/8 {
+			p.room = min(2*p.room, mostRoom)
+		}
+		switch {
+		case rows == 0:
 			width *= 32
-		} else if 8*8*rows*len(s.Outputs) < windowBytes {
+		case bytes < p.room/8:
 			width *= 4
+		case bytes < p.room/3:
+			width *= 2
 		}
 	}
 	return nil
 }
+
+func (p *search) bytesOf(rows int) int { return 8 * rows * (2 + len(p.Outputs)) }
 
 // towards returns the time that lies a width on from what is done, but not past an end.
 func (p *search) towards(end, width int64) int64 {
@@ -79,7 +89,12 @@ func (p *search) advance(until int64) (rows int, covered int64, _ error) {
 			p.done = until
 			return len(held.times), window.to - window.from, p.send(held)
 		case errors.Is(err, errEnough):
-			until = min(max(p.shortOf(nearest), window.from), window.to)
+			// A quarter of the window is tried, unless that is likely to be empty.
+			short, quarter := p.shortOf(nearest), p.towards(until, (window.to-window.from)/4)
+			if until = max(short, quarter); p.backwards {
+				until = min(short, quarter)
+			}
+			until = min(max(until, window.from), window.to)
 		case isCold && p.backwards && cold.end < p.done:
 			until = max(cold.end, p.done-(p.done-window.from)/2)
 		default:
@@ -117,7 +132,7 @@ func (p *search) fetch(window choice) (held heldRows, nearest int64, _ error) {
 			return 0, 0, &coldError{run.Meter, run.Times[len(run.Times)-1], run.Ends[len(run.Ends)-1]}
 		}
 		first, end = within(window, run)
-		if held.times = append(held.times, run.Times[first:end]...); 8*len(held.times)*(1+len(p.Outputs)) > windowBytes {
+		if held.times = append(held.times, run.Times[first:end]...); p.bytesOf(len(held.times)) > p.room {
 			return 0, 0, errEnough
 		}
 		return first, end, nil
@@ -136,13 +151,21 @@ func (p *search) send(held heldRows) error {
 	for i := range order {
 		order[i] = i
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(held.times[a], held.times[b]) })
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(held.times[a], held.times[b]) })
 	if p.backwards {
 		slices.Reverse(order)
 	}
-	p.out.texts = append(p.out.texts, held.texts...) // It has none yet, so their offsets stay.
 	for _, row := range order {
-		copy(p.out.addRows(1, width), held.words[headWords+row*width:])
+		words := p.out.addRows(1, width)
+		copy(words, held.words[headWords+row*width:])
+		for i, output := range p.Outputs {
+			if isText := output.Holds == holdsMeter || output.Holds == holdsLabel; isText {
+				words[i] = p.out.text(held.textAt(words[i]))
+			}
+		}
+		if err := p.out.flushIfFull(); err != nil {
+			return err
+		}
 	}
 	return p.out.flush()
 }

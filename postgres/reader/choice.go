@@ -159,21 +159,33 @@ func literalStart(pattern string) string {
 	return string(start)
 }
 
-// narrowTime allows for SQL's rounding down: one of its microseconds stands for all the nanoseconds in it.
-func (c *choice) narrowTime(f filter) error {
-	count, err := strconv.ParseInt(f.Values[0], 10, 64)
+// spanOf returns the nanoseconds [first, next) that are equal to a count in SQL, which rounds them down.
+func spanOf(f filter, count int64) (first, next int64) {
 	unit := int64(time.Microsecond)
 	if f.Holds == holdsTimeNS {
 		unit = 1
 	}
-	first, next := int64(0), int64(0)
 	switch {
 	case f.Day != nil:
-		first, next = f.Day.Zone.spanOfDay(count)
+		return f.Day.Zone.midnight(count, true), f.Day.Zone.midnight(count+f.MoreDays+1, false)
 	case count >= endOfTime/unit:
-		first, next = endOfTime, endOfTime
-	case count >= 0:
-		first, next = count*unit, (count+1)*unit
+		return endOfTime, endOfTime
+	case count < 0:
+		return 0, 0
+	}
+	return count * unit, (count + 1) * unit
+}
+
+// narrowTime takes a list of times for all that lie from the least to the greatest.
+func (c *choice) narrowTime(f filter) error {
+	first, next := int64(endOfTime), int64(0)
+	for _, text := range f.Values {
+		count, err := strconv.ParseInt(text, 10, 64)
+		if err != nil {
+			return err
+		}
+		start, end := spanOf(f, count)
+		first, next = min(first, start), max(next, end)
 	}
 	switch f.Test {
 	case "=":
@@ -187,7 +199,7 @@ func (c *choice) narrowTime(f filter) error {
 	case "<":
 		c.to = min(c.to, first)
 	}
-	return err
+	return nil
 }
 
 func (c choice) during(from, to int64) choice {

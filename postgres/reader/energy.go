@@ -46,6 +46,10 @@ func (s *scan) energy(chosen choice) error {
 			}
 			return nil
 		}}
+		if steps.period != "" {
+			check := stepCheck{grains: []grain{{Period: steps.period, Zone: s.Zone}}}
+			c.seen = check.wholeRun
+		}
 		for q := range chosen.queries(metersAtOnce) {
 			q.Fields, q.ByMeter = []string{field}, !s.Merged || s.has(holdsMeter)
 			if err := c.copy((*client.Client).EnergyRuns, steps.apply(q)); err != nil {

@@ -54,9 +54,9 @@ func spell(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05.9999
 
 func spellNanos(t int64) string { return spell(time.Unix(0, t)) }
 
-// warnOf passes on what an answer has said of itself so far. A range with no start asks for all that is left, so expiry is no news.
+// warnOf passes on what an answer has said of itself so far.
 func (s *scan) warnOf(extent client.Extent) {
-	if !extent.RetainedFrom.IsZero() && extent.From.UnixNano() > 0 {
+	if !extent.RetainedFrom.IsZero() && s.hasStart {
 		s.out.warn(fmt.Sprintf("the range reaches past the cold retention, so points before %s have expired", spell(extent.RetainedFrom)))
 	}
 	for _, remark := range extent.Remarks() {

@@ -40,6 +40,9 @@ func (s *scan) readings(chosen choice) error {
 	if s.Merged {
 		return s.mergedReadings(chosen)
 	}
+	if s.OnlyLast {
+		return s.lastPoints(chosen)
+	}
 	read := s.points
 	if s.First != "" {
 		read = s.pointsByTime
@@ -105,6 +108,33 @@ func (s *scan) pointsAmongSummaries(chosen choice) error {
 	return nil
 }
 
+// lastPoints sends each meter's last point in the chosen time.
+func (s *scan) lastPoints(chosen choice) error {
+	c := copier{
+		scan: s,
+		opened: func(extent client.Extent) error {
+			if extent.To.UnixNano() > chosen.to { // A later point could hide the last.
+				return &widenedError{chosen.from, extent.To.UnixNano()}
+			}
+			return nil
+		},
+		seen: func(run *client.Run) (first, end int, _ error) {
+			if run.IsSummary() {
+				return 0, 0, &coldError{run.Meter, run.Times[0], run.Ends[0]}
+			}
+			first, end = within(chosen, run)
+			return first, end, nil
+		},
+	}
+	err := c.copyAll((*client.Client).LatestRuns, chosen, stepping{})
+	if errors.As(err, new(*widenedError)) && !s.out.sentAny {
+		err = s.points(chosen)
+	}
+	return explainCold(err, func(time.Duration) (cause, cure string) {
+		return "the query needs each meter's last point", "Read the table latest, or give time a lower bound in hot time."
+	})
+}
+
 // widenedError says that an answer covers more than was asked, since a bound lies in a cold bucket.
 type widenedError struct{ from, to int64 }
 
@@ -117,7 +147,7 @@ func (s *scan) aggregate(chosen choice, steps stepping, grains []grain) error {
 	check := stepCheck{grains: grains}
 	c := copier{
 		scan: s,
-		seen: func(run *client.Run) (first, end int, _ error) { return 0, len(run.Times), check.check(run) },
+		seen: check.wholeRun,
 		opened: func(extent client.Extent) error {
 			if from, to := extent.From.UnixNano(), extent.To.UnixNano(); from < chosen.from || to > chosen.to {
 				return &widenedError{from, to}
@@ -161,6 +191,9 @@ func (s *scan) withCutBuckets(chosen choice, wide widenedError) error {
 	}
 	if wide.to > to {
 		to = max(from, roundDown(to, schema.ColdBucket))
+	}
+	if from == chosen.from && to == chosen.to {
+		return fmt.Errorf("the cluster's cold bucket is no longer %v", schema.ColdBucket)
 	}
 	fits := fmt.Sprintf("time >= '%s'", spellNanos(wide.from))
 	if wide.to < endOfTime {

@@ -13,6 +13,8 @@ type request struct {
 	Grains []grain
 	// AnyRows says that the query may end after a few rows, whichever they are.
 	AnyRows bool `json:"any_rows"`
+	// OnlyLast says that each meter's last point will do for all its readings.
+	OnlyLast bool `json:"only_last"`
 	// First is "newest" or "oldest" if readings must come in order of time. Otherwise single rows come by meter and time.
 	First string
 	// Zone is the session's, which energy's calendar follows.
@@ -59,6 +61,8 @@ type filter struct {
 	OrNull bool `json:"or_null"`
 	// Day is set if it compares the time's date, which is a count of days from the Unix epoch.
 	Day *grain
+	// MoreDays may pass after the last that the test lets through.
+	MoreDays int64 `json:"more_days"`
 }
 
 // namesOf returns the distinct names of the outputs that hold any of some contents.

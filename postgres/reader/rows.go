@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/veltra-grid/wattshed/client"
 )
@@ -32,6 +33,9 @@ type copier struct {
 
 // copy asks a question, with the labels of the outputs, and sends the rows.
 func (c *copier) copy(ask question, q client.Query) error {
+	if err := c.endCalendar(&q); err != nil {
+		return err
+	}
 	q.By = c.namesOf(holdsLabel)
 	runs, err := ask(c.api, c.ctx, q)
 	if err != nil {
@@ -47,6 +51,27 @@ func (c *copier) copy(ask question, q client.Query) error {
 		return err
 	}
 	return c.each(runs, c.copyRun)
+}
+
+// endCalendar gives an end to steps of the calendar that have none, since a router would list each day up to the year 2262. That takes far
+// longer than asking whether any point lies a year ahead. The end leaves time for the longest hold of a power.
+func (s *scan) endCalendar(q *client.Query) error {
+	ahead := time.Now().AddDate(1, 0, 0)
+	end := ahead.AddDate(2, 0, 0)
+	if q.Period != client.Day && q.Period != client.Week || !q.To.After(end) || !q.From.Before(ahead) {
+		return nil
+	}
+	future := *q
+	future.From = ahead
+	runs, err := s.api.ReadingRuns(s.ctx, future)
+	if err != nil {
+		return err
+	}
+	defer runs.Close()
+	if !runs.Next() && runs.Err() == nil {
+		q.To = end
+	}
+	return nil
 }
 
 // each passes on an answer's runs, and what it says of itself. A loss ends it before any row that it may affect.

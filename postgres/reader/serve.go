@@ -52,6 +52,8 @@ type scan struct {
 	*cluster
 	ctx context.Context
 	out *wire
+	// hasStart is clear if the query asks for all the time that is left, so that expiry is no news.
+	hasStart bool
 }
 
 func answer(socket io.ReadWriteCloser, known *clusters) {
@@ -87,7 +89,7 @@ func (s *scan) run(known *clusters) (err error) {
 	if err != nil || chosen.isEmpty() {
 		return err
 	}
-	switch s.Table {
+	switch s.hasStart = chosen.from > 0; s.Table {
 	case "readings":
 		return s.readings(chosen)
 	case "summaries":

@@ -137,6 +137,10 @@ type stepCheck struct {
 	sound  map[int64]bool // by start
 }
 
+func (c *stepCheck) wholeRun(run *client.Run) (first, end int, _ error) {
+	return 0, len(run.Times), c.check(run)
+}
+
 func (c *stepCheck) check(run *client.Run) error {
 	const mostKept = 1 << 16
 	if len(c.grains) == 0 {

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"math"
@@ -73,6 +74,15 @@ func (w *wire) text(text string) uint64 {
 	return uint64(offset)
 }
 
+// textAt returns the text of a word among the rows that wait.
+func (w *wire) textAt(word uint64) string {
+	if word == null {
+		return ""
+	}
+	text, _, _ := bytes.Cut(w.texts[word:], []byte{0})
+	return string(text)
+}
+
 func (w *wire) flushIfFull() error {
 	if w.holds || 8*max(len(w.words), w.rows)+len(w.texts) < batchBytes {
 		return nil
@@ -85,10 +95,10 @@ func (w *wire) flush() error {
 		return nil
 	}
 	w.words[1], w.words[2] = uint64(w.rows), uint64(len(w.words)-headWords)
-	bytes := unsafe.Slice((*byte)(unsafe.Pointer(&w.words[0])), 8*cap(w.words))[:8*len(w.words)]
-	bytes = append(bytes, w.texts...)
+	message := unsafe.Slice((*byte)(unsafe.Pointer(&w.words[0])), 8*cap(w.words))[:8*len(w.words)]
+	message = append(message, w.texts...)
 	w.words, w.texts, w.rows = w.words[:headWords], w.texts[:0], 0
-	return w.write(kindRows, bytes)
+	return w.write(kindRows, message)
 }
 
 // write sends a message that begins with the room for its head.

@@ -39,12 +39,7 @@ func (z zone) isKnown(from, to int64) bool {
 	return true
 }
 
-// spanOfDay returns the Unix nanoseconds at which a date first begins and last ends. The date counts days from the Unix epoch.
-func (z zone) spanOfDay(date int64) (start, end int64) {
-	return z.midnight(date, true), z.midnight(date+1, false)
-}
-
-// midnight returns the first or the last time at which the clocks pass on to a date.
+// midnight returns the first or the last Unix nanosecond at which the clocks pass on to a date, which counts days from the epoch.
 func (z zone) midnight(date int64, first bool) int64 {
 	local := date * daySeconds
 	var crossings []int64

@@ -83,6 +83,7 @@ func (d *draft) bound(test string, at time.Time) string {
 		fmt.Sprintf("r.time %s %s", test, literal(at)), fmt.Sprintf("%s %s r.time", literal(at), map[string]string{">=": "<=", "<": ">"}[test]),
 		fmt.Sprintf("r.time %s date %s", test, date), fmt.Sprintf("r.time %s timestamp %s + interval '30 min'", test, date),
 		fmt.Sprintf("r.time %s (SELECT timestamptz %s)", test, literal(at)),
+		fmt.Sprintf("date_trunc('day', r.time%s) %s %s", d.one("", " AT TIME ZONE $zone"), d.one(test[:1], test[:1]+"="), d.one(literal(at), date, "date "+date)),
 		fmt.Sprintf("r.time::date %s %s", d.one(test[:1], test[:1]+"="), date), fmt.Sprintf("(r.time AT TIME ZONE $zone)::date %s %s", test, date),
 	)
 }
@@ -106,7 +107,12 @@ func (d *draft) where() string {
 	case 2:
 		filters, d.isHot = append(filters, "r.time::date = "+quote(from.Format(time.DateOnly))), from.After(d.hotFrom)
 	case 3:
-		filters, d.isHot, d.needsPoints = append(filters, "r.time = "+literal(from.Truncate(time.Hour))), from.After(d.hotFrom), true
+		first, second := literal(from.Truncate(time.Hour)), literal(to.Truncate(time.Hour))
+		filters = append(filters, d.one("r.time = "+first, "r.time IN ("+second+", NULL, "+first+")"))
+		d.isHot, d.needsPoints = from.After(d.hotFrom) && to.After(d.hotFrom), true
+	case 4:
+		unit := d.one("week", "month")
+		filters = append(filters, fmt.Sprintf("date_trunc('%s', r.time) %s date_trunc('%[1]s', timestamptz %[3]s)", unit, d.one("=", "=", "<=", ">"), literal(from)))
 	default:
 		start := d.bound(">=", from)
 		filters, d.isHot = append(filters, start), from.After(d.hotFrom) && !strings.Contains(start, "interval '0'")
@@ -242,6 +248,12 @@ func (d *draft) query() string {
 	case shape == 4 && d.oneIn(2):
 		d.needsPoints = true
 		return d.fill(fmt.Sprintf("SELECT %s FROM %s r WHERE %s", d.one("min(time)", "max(time)", "min(time), max(time)", "min(meter)"), d.table, d.where()))
+	case shape == 5 && d.oneIn(2):
+		d.needsPoints = true
+		from, _ := d.from()
+		return d.fill(fmt.Sprintf(d.one("SELECT r.meter, max(r.time) FROM %s GROUP BY 1", "SELECT left(r.meter, 1), max(r.time), count(*) FROM %s GROUP BY 1",
+			"SELECT DISTINCT ON (r.meter) r.meter, r.time FROM %s ORDER BY 1, 2 DESC", "SELECT DISTINCT ON (r.meter) r.meter, r.time FROM %s ORDER BY 1, 2",
+			"SELECT DISTINCT ON (r.meter) r.meter, r.time, r.feeder FROM %s ORDER BY 1, 2 DESC"), from))
 	case shape == 2:
 		return d.fill(d.perCustomer())
 	case shape == 3:

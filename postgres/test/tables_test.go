@@ -54,6 +54,8 @@ func TestColdTimeIsExactOrSaysWhatToAsk(t *testing.T) {
 	w.expect("SELECT min(load) FROM (SELECT load FROM readings ORDER BY time DESC LIMIT 39) r", "1")
 	w.expectError("SELECT load FROM readings ORDER BY time DESC LIMIT 41", notExact)
 	w.expectError("SELECT min(time) FROM readings", notExact)
+	w.expect("SELECT DISTINCT ON (meter) meter, load FROM readings ORDER BY meter, time DESC", "a|20\nb|20")
+	w.expectError("SELECT meter, max(time) FROM readings WHERE time < "+at(10)+" GROUP BY 1", notExact, "table latest")
 
 	w.expect("SELECT count(*) FROM readings WHERE time > '2001-01-01'", "80")
 	if len(w.warnings) != 1 || !strings.Contains(w.warnings[0], "have expired") {
@@ -242,4 +244,14 @@ func TestWhatSQLCannotHoldIsAnError(t *testing.T) {
 	w.load(points{{"a", at}: {"load": 1.5e308}, {"a", at + 1}: {"load": 1.5e308}})
 	w.expectError("SELECT sum(load) FROM readings", "22003", "too large")
 	w.expect("SELECT max(load), count(load) FROM readings", "1.5e+308|2")
+
+	// A sum cannot be multiplied by infinity in place of its points.
+	w.load(points{{"b", at}: {"voltage": 2}, {"b", at + 1}: {"voltage": -1}})
+	w.expect("SELECT sum(voltage * 'infinity') FROM readings", "NaN")
+	w.exec("CREATE TABLE prices AS SELECT 'b' AS meter, 'infinity'::float8 AS price")
+	w.expectError("SELECT sum(voltage * price) FROM readings JOIN prices USING (meter)", "22003", "infinite factor")
+	// Each point gets its own draw.
+	w.exec("CREATE SEQUENCE draws")
+	w.expect("SELECT count(*) FROM readings WHERE (SELECT nextval('draws') + 0 * length(meter)) % 2 = 0", "2")
+	w.expect("SELECT currval('draws')", "4")
 }
