@@ -86,6 +86,25 @@ func TestAVerySlowStoreGivesUpMetersOneStepAtATime(t *testing.T) {
 	}
 }
 
+func TestRangesSoonLeaveAGroupThatHoldsUpAllSenders(t *testing.T) {
+	for _, busy := range []float64{0.5, 0.65} {
+		t.Run(fmt.Sprint(busy), func(t *testing.T) {
+			f := steadyFarm(t, 30, busy, "a", "b", "c")
+			f.inStep = true
+			for _, m := range f.serving(&f.view.Groups[5])[:2] { // so that the leader has no heir
+				f.machines[m.Node].speed *= busy / 1.8
+			}
+			start := f.clock
+			f.until(3*time.Minute, "the senders catch up", func() bool { return f.clock > start+time.Second && f.arrivals[1] >= 1 })
+			if t.Logf("after %v:\n%s", f.clock-start, f.reasons()); f.clock-start > 30*time.Second || f.version() > 6 {
+				t.Fail()
+			}
+			f.until(5*time.Minute, "the backlog is gone", func() bool { return f.backlog[1] < 1 })
+			f.refusesNothing(3*time.Minute, "afterwards")
+		})
+	}
+}
+
 func TestAHeatwaveWithNoRoomIsNotChased(t *testing.T) {
 	f := steadyFarm(t, 12, 0.85)
 	f.pace(f.fleet[:60], period/3)

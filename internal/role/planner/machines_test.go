@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,7 @@ type farm struct {
 	backlog   map[timeline.GroupID]float64
 	meters    map[timeline.GroupID]float64 // those that it has had in the last late window, in steps of one window
 	gaveWay   map[timeline.GroupID]string  // the named leader in whose place the standby leads
+	inStep    bool                         // each request has points for every group, so its sender waits for the slowest
 	silent    []string                     // the stores that do not answer the router
 	lines     cluster.Lines
 	scattered int64                        // of each 100 requests, how many the router calls that
@@ -129,8 +131,17 @@ func (f *farm) second() {
 			f.machines[m.Node].work += cost[groups[i].ID] * [...]float64{f.leading, 1, spareCost}[min(place, 2)] / f.machines[m.Node].speed
 		}
 	}
+	pace := math.Inf(1)
 	for i := range groups {
-		f.serve(&groups[i], offered[groups[i].ID])
+		if f.inStep && offered[groups[i].ID] > 0 {
+			pace = min(pace, f.pacedBy(&groups[i]))
+		}
+	}
+	for i := range groups {
+		f.serve(&groups[i], offered[groups[i].ID], min(pace, f.pacedBy(&groups[i])))
+	}
+	for _, m := range f.machines {
+		m.work *= min(pace, 1)
 	}
 	for i := range f.view.Nodes {
 		if n := &f.view.Nodes[i]; !n.Down {
@@ -165,16 +176,23 @@ func (f *farm) giveWay(g *cluster.Group, cost float64) {
 	}
 }
 
-func (f *farm) serve(g *cluster.Group, offered float64) {
-	could, members := 0.0, f.serving(g)
-	if len(members) >= 2 && f.view.HasRoom(g) {
-		could = offered / max(f.machines[members[0].Node].work, f.machines[members[1].Node].work, 0.3)
+// pacedBy returns how many times its fresh load a group can store.
+func (f *farm) pacedBy(g *cluster.Group) float64 {
+	members := f.serving(g)
+	if len(members) < 2 || !f.view.HasRoom(g) {
+		return 0
 	}
-	stored := min(could, offered+f.backlog[g.ID])
+	return 1 / max(f.machines[members[0].Node].work, f.machines[members[1].Node].work, 0.3)
+}
+
+func (f *farm) serve(g *cluster.Group, offered, pace float64) {
+	stored := min(offered*pace, offered+f.backlog[g.ID])
 	f.backlog[g.ID] += offered - stored
 	f.arrivals[g.ID] = stored / max(offered, 1)
 	f.lines.Stored += int64(stored)
-	f.lines.Refused += int64(max(0, offered-stored))
+	if pace >= f.pacedBy(g) { // The other groups' points wait at their senders, where no router sees them.
+		f.lines.Refused += int64(max(0, offered-stored))
+	}
 	f.bytes[g.ID] += int64(stored) * bytesPerPoint
 	for _, m := range g.Staying() {
 		if _, copying := f.copied[m.Replica]; copying && alive(f.view, m) {
