@@ -61,7 +61,7 @@ func (l *layout) improve() string {
 		return reason
 	}
 	switch {
-	case known < periodSeconds || l.ebbing() || l.restrained():
+	case known < periodSeconds || l.ebbing() && !l.hasSlowStore() || l.restrained(): // A slow store makes the load fall.
 		return ""
 	case l.planner.disturbances.troubled.on:
 		return l.tryEach((*layout).rebalance, (*layout).rebalanceHeld)

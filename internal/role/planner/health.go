@@ -20,7 +20,7 @@ const (
 func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	p.now = now
 	var sum busyness
-	var stores, working, stolen float64
+	var stores, working, stolen, cpuNow float64
 	for i := range view.Nodes {
 		node, state := &view.Nodes[i], entry(p.nodes, view.Nodes[i].Name)
 		if away := !node.Serves(); node.Has(cluster.Store) && away != state.away.on && state.away.last != 0 {
@@ -37,11 +37,13 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 			sum.memory, sum.disk, stores = sum.memory+used.memory, sum.disk+used.disk, stores+1
 			if !state.reserve {
 				sum.cpu, stolen, working = sum.cpu+used.cpu, stolen+state.stolen, working+1
+				cpuNow += state.cpuNow
 			}
 		}
 	}
 	stores = max(stores, 1)
 	p.mean, p.meanStolen = busyness{sum.cpu / max(working, 1), sum.memory / stores, sum.disk / stores}, stolen/max(working, 1)
+	p.working, p.meanCPUNow = int(working), cpuNow/max(working, 1)
 	p.watchDisturbances()
 	for i := range view.Groups {
 		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)

@@ -35,6 +35,8 @@ type Planner struct {
 	disturbances disturbances
 	problems     []cluster.Problem // of the last call to Groups
 	mean         busyness          // of the stores that are up; the CPU leaves out those in reserve
+	working      int               // the stores in that mean of the CPU
+	meanCPUNow   float64           // by their last reports
 	meanStolen   float64
 	front        frontMemory
 	peaks        map[timeline.PartitionID]float64 // the highest steady rate of each current partition

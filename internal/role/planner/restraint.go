@@ -117,11 +117,16 @@ func (l *layout) restrained() bool {
 	p, d := l.planner, &l.planner.disturbances
 	// The backlog that follows a fault looks the same as a heatwave.
 	heatwave := d.refusing() && l.total > grownBy*d.totals[0] && d.faultAt() < d.troubled.first
-	slowStore := slices.ContainsFunc(l.resources, func(r *resource) bool {
-		node := peek(p.nodes, r.store)
+	unexplained := d.troubled.on && !heatwave && !l.hasSlowStore() && !d.troubled.lasted(chronicAfter)
+	return p.shaken() || unexplained || l.sinceLastScheme() < l.pause()
+}
+
+// hasSlowStore reports whether a store is still short of something, though its share has been cut.
+func (l *layout) hasSlowStore() bool {
+	return slices.ContainsFunc(l.resources, func(r *resource) bool {
+		node := peek(l.planner.nodes, r.store)
 		return node.pressed.on && node.shed > 0
 	})
-	return p.shaken() || d.troubled.on && !heatwave && !slowStore && !d.troubled.lasted(chronicAfter) || l.sinceLastScheme() < l.pause()
 }
 
 func (l *layout) pause() time.Duration {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -31,10 +32,13 @@ const (
 	// effectTime is how long the last relief has to show before the next.
 	effectTime = 10 * time.Second
 
-	// Each cut leaves a store keptShare of its share, down to 1-maxShed of an equal one.
-	keptShare, maxShed = 0.7, 0.75
-	easePerSecond      = 0.001
-	maxStrainSteps     = 2 * time.Second // a node that was silent for longer is not judged for that time
+	// While points are refused, a store's share is cut once it has been short of CPU for chokedFor without a break.
+	chokedFor = 5 * time.Second
+
+	// Each cut leaves a store between leastKept and keptShare of its share, down to 1-maxShed of an equal one.
+	leastKept, keptShare, maxShed = 0.5, 0.7, 0.75
+	easePerSecond                 = 0.001
+	maxStrainSteps                = 2 * time.Second // a node that was silent for longer is not judged for that time
 )
 
 // strain is what a node is short of, and the relief that it has been given.
@@ -106,26 +110,55 @@ func (p *Planner) tight(name string) bool {
 	return s.choked.on || s.handicap != noHandicap || s.cpu > max(cpuTight, p.mean.cpu+cpuMargin/2)
 }
 
-// mayShedCPU reports whether a store's lack of CPU holds its groups up, and the other stores have
-// the CPU to take over its work. Meters that have just moved cost more than usual, so relieving one
-// store in a busy cluster overloads several.
-func (p *Planner) mayShedCPU(s *nodeState) bool {
-	holdsUp := s.cpu > cpuFull || !s.keepsUp || p.disturbances.refusing()
-	return p.mean.cpu <= cpuLow && holdsUp
-}
-
 // shed cuts the share of each store that is still short once every earlier change has had its
 // effect. A store with well over an equal share needs no cut, since rebalancing relieves it.
 func (p *Planner) shed(view *cluster.View) {
-	if p.shaken() || time.Duration(view.Clock.Now()-view.Timeline.LastThreshold()) < effectTime {
+	if p.shaken() || sinceOwnScheme(view) < effectTime {
 		return
 	}
 	for i := range view.Nodes {
 		s := p.nodes[view.Nodes[i].Name]
-		if !view.Nodes[i].Down && s.pressed.lasted(effectTime) && s.rested(p.now) && s.share <= storeBand.tooHigh && (s.short != "CPU" || p.mayShedCPU(s)) {
-			s.shed, s.relieved = min(maxShed, 1-(1-s.shed)*keptShare), p.now
+		if view.Nodes[i].Down || !s.rested(p.now) || s.share > storeBand.tooHigh {
+			continue
+		}
+		if kept := p.shareToKeep(s); kept < 1 {
+			s.shed, s.relieved = min(maxShed, 1-(1-s.shed)*kept), p.now
 		}
 	}
+}
+
+// shareToKeep returns the part of its present share that a store should keep.
+//
+// A sender of scattered ids waits for its slowest group, so one full store slows the whole cluster. The others are then that much
+// less busy, and so the stores' mean tells how far it falls short.
+func (p *Planner) shareToKeep(s *nodeState) float64 {
+	refusing := p.disturbances.refusing()
+	switch {
+	case s.pressed.lasted(effectTime) && s.short != "CPU":
+		return keptShare
+	case s.pressed.on && s.short == "CPU" && s.choked.lasted(chokedFor) && refusing:
+	case s.pressed.lasted(effectTime) && (s.cpu > cpuFull || !s.keepsUp || refusing):
+	default:
+		return 1
+	}
+	kept := min(max((min(p.mean.cpu, p.meanCPUNow)+cpuMargin/2)/s.busy(), leastKept), keptShare)
+	// Meters that have just moved cost double, so where stores are few and busy, relieving one would overload several.
+	added := 2 * (1 - kept) / float64(max(p.working-1, 1))
+	if p.mean.cpu*(1+added) > cpuTight {
+		return 1
+	}
+	return kept
+}
+
+// sinceOwnScheme returns how long the autopilot's last scheme has been in force. A requested one says nothing of a store's relief.
+func sinceOwnScheme(view *cluster.View) time.Duration {
+	now := view.Clock.Now()
+	for _, s := range slices.Backward(view.Timeline.Schemes()) {
+		if age := time.Duration(now - s.Effective); !requested(&s) || age > effectTime {
+			return age
+		}
+	}
+	return effectTime
 }
 
 func fraction(part, total int64) float64 {
