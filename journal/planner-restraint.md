@@ -90,8 +90,24 @@ Twelve minutes of faults at the peak, on 15 stores and 9 routers of one core, dr
 
 The model now has the routers' signal, and refuses 0.92, 0.40 and 1.05%. On seed 0 that is no better than doing nothing: its slow store only stands by, which costs writes nothing on real machines.
 
+## One group that holds up all senders
+
+On 30 stores, one group's leader was full and its standby had lost 65% of its time, so the lead had nowhere to go. Each sender waits for its slowest group, and the whole cluster fell to 55% for a minute.
+The autopilot took 55 s to act, and then moved a fifth. The load had fallen, so it took the trouble for an ebb, and few points were refused, so it saw no heatwave. A requested scheme also began its wait again.
+
+The model now has such senders. Two members of one group become too slow by 1.8 times.
+
+| Design | Seconds until senders catch up, with the others 50% busy | 65% |
+|---|--:|--:|
+| Cuts of 30%, every 10 s | 56 | 68, and the backlog stayed |
+| Act after 5 s of refusals, though the load falls; size the cut by the stores' 8 s mean | 18 | 63 |
+| **The same, by their last reports** | 18 | 26 |
+
+With the slower mean the first cut was too small, and the schemes that evened out its takers put off the second. On the three seeds of unequal machines it refuses 0.09, 0.82 and 1.04%.
+The rule that the stores average 60% or less is gone. It now counts what the moved meters would add to them.
+
 ## What is not known
 
 - A backlog that follows a fault outside the cluster, such as a collector's lost link, still looks like a heatwave. The pause between schemes bounds the cost.
-- What a store has given up is forgotten when control changes its leader, so it leads again and must be found slow again.
+- A store's cut is forgotten when control changes its leader.
 - The balance still takes a point to cost the same on all three members.

@@ -115,7 +115,25 @@ The last are now less far behind: in the heatwave the slowest store's 99th perce
 | Overload still adds work | In the collapse routers were 80% busy. Clients asked each for `/ready` 200 times a second, and a store got 230 calls of queries | Share one check among a process's clients. It is not known whether these are the cause or an effect |
 | Reads starve on a full store | Their 99th percentile is 17 s | Not traced |
 
+## Why it collapsed
+
+The runs above kept only counters. So `main.plan` ran again at `75e809d0`, with every metric, and with profiles from before and during the collapse. It held 4.0 million points a second for 60 s, and fell at the moment that a router was paused.
+The mean store was then still 16% idle. The causes were in [the door](door.md), in [how lists took turns](reads-in-turn.md), and in [records of gaps](outage-gaps.md), which made 30% of a calm store's work with the short window.
+
+With those mended, at `77591951` and with [robbed routers](robbed-routers.md) passed over, it ran to its end. The audit was clean, and no query failed.
+
+| Collectors, on the same hosts | `75e809d0` | Then |
+|---|--:|--:|
+| A calm store: idle; MB sent a second | 29%; 12.1 | 47%; 6.3 |
+| When a router is paused | Falls to 0.6 to 1.6 million, for good | Stays at 4.0 |
+| Catching up | Never | At 5.5 to 5.9 million |
+| Half of the calm writes; 99%, by window | | 136 to 186; 274 to 1,274 ms |
+
+**Every window was still late.** From second 285 [one group](planner-restraint.md#one-group-that-holds-up-all-senders) held the cluster at 55% for a minute. Eight generators had caught up by second 500, and the ninth never did.
+The cold store's disk filled near the end.
+
+`heat.plan` also ran, at `a0f910c4`. With regional ids 100 of 156 windows were late, where the release had 8 on quieter hosts. With scattered ids 137 were, and from second 1,320 the stores' disks of 8 GiB were full, so its end says nothing. Both audits were clean.
+
 ## The next question
 
-The runs above kept only counters, so they show that reads starve and that overload adds work, but not why. `main.plan` runs again on the same 100 hosts, with every metric, and with profiles and stacks from before and during the collapse.
-One machine cannot show this, since the collapse needs dear packets and unequal hosts.
+Does a zone's return still stall 195 machines, and does the autopilot now relieve a slow group in time? The simulator's packets and stolen time are fitted to smaller runs, so it cannot say. `next.plan` is the smallest plan that showed the stall, and `main.plan` runs on a part of its hosts.
