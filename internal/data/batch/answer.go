@@ -21,6 +21,12 @@ func FirstCredit(callers int) int {
 	return max(1, int(LeastCredit/math.Sqrt(float64(max(callers, 1)))))
 }
 
+// FullLoad is the Load of a leader with no time to spare.
+const FullLoad = 10
+
+// paces is above any Pace, which shares a number with Load.
+const paces = 4
+
 // An Answer is what became of the points of a batch.
 type Answer struct {
 	// Points is how many points the answer covers. It says nothing of any others.
@@ -29,6 +35,8 @@ type Answer struct {
 	Credit int
 	// Pace asks a caller that keeps the beat to call only in those beats whose number it divides. 0 is as 1.
 	Pace int
+	// Load is how many tenths of its cores the group's leader cannot spare, from 1 to FullLoad. It is 0 if the leader does not say.
+	Load int
 	// Outcomes holds a point.Outcome for each of them, or is empty if all were accepted.
 	Outcomes []byte
 }
@@ -36,14 +44,15 @@ type Answer struct {
 // Append appends the encoding of a to dst.
 func (a Answer) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(a.Points)), uint64(a.Credit))
-	return append(binary.AppendUvarint(dst, uint64(a.Pace)), a.Outcomes...)
+	return append(binary.AppendUvarint(dst, uint64(a.Pace+paces*a.Load)), a.Outcomes...)
 }
 
 // ReadAnswer decodes all of data, and reports false if it is no Answer. The result refers to data.
 func ReadAnswer(data []byte) (Answer, bool) {
 	r := varint.Reader{Rest: data}
-	a := Answer{Points: int(r.Uint()), Credit: int(r.Uint()), Pace: int(r.Uint())}
-	a.Outcomes = r.Rest
+	a := Answer{Points: int(r.Uint()), Credit: int(r.Uint())}
+	shared := r.Below(paces * (FullLoad + 1))
+	a.Pace, a.Load, a.Outcomes = shared%paces, shared/paces, r.Rest
 	whole := len(a.Outcomes) == 0 || len(a.Outcomes) == a.Points && point.Outcome(slices.Max(a.Outcomes)) < point.Forbidden
 	return a, whole && !r.Bad && a.Credit > 0
 }

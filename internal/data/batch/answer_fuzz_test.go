@@ -6,7 +6,7 @@ import (
 )
 
 func FuzzReadAnswer(f *testing.F) {
-	f.Add(Answer{Points: 2, Credit: LeastCredit, Pace: 1, Outcomes: []byte{0, 1}}.Append(nil))
+	f.Add(Answer{Points: 2, Credit: LeastCredit, Pace: 1, Load: FullLoad, Outcomes: []byte{0, 1}}.Append(nil))
 	f.Add(Answer{Points: 5000, Credit: 1}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		a, ok := ReadAnswer(data)

@@ -16,7 +16,8 @@ const callsPerBeat, longestRound = 56, 4
 func (r *Router) keepTime() {
 	sleep, beat, calls := r.rt.NewSignal(), r.agent.Beat(), r.calls.Load()
 	var round [longestRound]int // the lanes that waited in each of the last beats
-	for turn := 0; ; {
+	var load storesLoad
+	for turn, last := 0, r.rt.Elapsed(); ; {
 		number := beat.Number()
 		for beat.Number() == number {
 			sleep.Wait(r.untilSending())
@@ -24,10 +25,14 @@ func (r *Router) keepTime() {
 				r.sendEarly()
 			}
 		}
+		now := r.rt.Elapsed()
+		r.lateness.note(now - last)
+		last = now
 		made := r.calls.Load() - calls
 		calls += made
 		even := beat.Number()%int64(longStep/rpc.BeatLength) == 0
-		next := r.rhythm.next(int(made), !even, r.door.pressed(), r.agent.Crowded())
+		load = load.next(r.layout.Load().serving, now)
+		next := r.rhythm.next(int(made), scene{odd: !even, pressed: r.door.pressed(), crowded: r.agent.Crowded(), roomy: load.roomy})
 		for _, a := range next.answers {
 			a.give(r.rt.Elapsed())
 		}
@@ -48,7 +53,7 @@ func (r *Router) keepTime() {
 		if sending && step >= rpc.BeatLength {
 			beat.Strike()
 		}
-		if waiting := r.sweep(); sending {
+		if waiting := r.sweep(load); sending {
 			round[beat.Number()%longestRound] = waiting
 			turn = r.sendInTurn(turn, slices.Max(round[:]))
 		}
@@ -87,12 +92,12 @@ func (r *Router) takeCall() bool {
 func (r *Router) fewLanes() bool { return r.liveLanes.Load() <= callsPerBeat }
 
 // sweep ends the waits that have lasted for long enough, and returns how many lanes have parcels to send.
-func (r *Router) sweep() (waiting int) {
+func (r *Router) sweep(load storesLoad) (waiting int) {
 	now, beat := r.rt.Elapsed(), r.agent.Beat().Number()
 	for _, memory := range [...]*stock{&r.queue.usual.bodies, &r.queue.large.bodies, &r.points, &r.unsure} {
 		memory.settle()
 	}
-	r.door.findLaggards(*r.lanes.Load(), now)
+	r.door.findLaggards(*r.lanes.Load(), load.full, now)
 	failover := r.door.look(now)
 	r.queue.sweep(now, failover && r.door.mostFull(live))
 	for _, l := range *r.lanes.Load() {

@@ -157,7 +157,7 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	}
 	now := l.router.rt.Elapsed()
 	if failed == nil {
-		l.pace = max(answer.Pace, 1)
+		l.pace, l.load = max(answer.Pace, 1), answer.Load
 		l.setCredit(answer.Credit)
 		l.ramp.climb(c, l.credit.Load(), now)
 	}

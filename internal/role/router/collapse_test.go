@@ -3,11 +3,13 @@ package router
 import (
 	"cmp"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -126,6 +128,78 @@ func TestALaggardDoesNotMakeTheOtherGroupsStoreRepeats(t *testing.T) {
 		f.send(seconds*time.Second, 0, 0)
 		if possible := collectors * seconds / 3; f.stored < possible*95/100 || given > f.stored*5/4 || f.sendings > collectors*seconds {
 			t.Errorf("of a possible %d batches, %d were stored in %d sendings, and another group was given %d", possible, f.stored, f.sendings, given)
+		}
+	})
+}
+
+// All groups are offered twice what they can store, and some can store less than others. Each request is sent once.
+func TestFullStoresGetNoPartOfARequestThatIsRefused(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const perSecond, seconds = 200, 8
+		f, given := r.newFleet(0), 0
+		var freeAt [1 + fleetGroups]time.Duration
+		r.cluster.Load = batch.FullLoad
+		r.cluster.Before = func(g timeline.GroupID, points int, _ time.Duration) error {
+			rate := pointsForEachGroup * (perSecond/3 + 4*int(g))
+			freeAt[g] = max(freeAt[g], r.Elapsed()) + time.Second*time.Duration(points)/time.Duration(rate)
+			r.Sleep(freeAt[g] - r.Elapsed())
+			r.cluster.Credit, given = rate*150/1000, given+points
+			return nil
+		}
+		got := r.offer(perSecond, seconds*time.Second, func() string { return string(f.batchAt(r.Elapsed())) })
+		if needed := got.whole * fleetGroups * pointsForEachGroup; got.whole < perSecond*seconds/3 || given > needed*21/20 {
+			t.Errorf("%+v: the groups were given %d points for %d", got, given, needed)
+		}
+	})
+}
+
+func TestAmongManyRoutersTheStepFollowsTheStoresLoad(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		f := r.newFleet(200)
+		r.cluster.TeamIsBusy = true
+		r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+			r.Sleep(100 * time.Millisecond)
+			return nil
+		}
+		r.Go(func() { f.send(9*time.Second, 0, 0) })
+		for _, c := range []struct {
+			load int
+			step time.Duration
+		}{{4, rpc.BeatLength}, {6, rpc.BeatLength}, {8, longStep}, {6, longStep}} {
+			r.cluster.Load = c.load
+			if r.Sleep(2 * time.Second); time.Duration(r.step.Load()) != c.step {
+				t.Errorf("at a load of %d tenths the step is %v", c.load, time.Duration(r.step.Load()))
+			}
+		}
+		r.Sleep(2 * AnswerWithin)
+	})
+}
+
+// The router runs for only a moment in every 600 ms, and no group answers.
+func TestARouterThatIsShortOfTimeAnswersSooner(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		process := r.NewMachine("starved").Boot()
+		starved := New(process, r.cluster, 1, testMemory(r.World))
+		r.cluster.Before = func(_ timeline.GroupID, _ int, timeout time.Duration) error {
+			sched.Sleep(process, timeout+time.Second)
+			return rpc.Errorf(rpc.Unavailable, "no answer")
+		}
+		var took []time.Duration
+		for i := range 12 {
+			sent := r.Elapsed()
+			process.Pause()
+			process.Go(func() {
+				starved.Write([]byte(r.lines(1, "a", 0)), time.Nanosecond)
+				if i >= 2 { // The first two came before any beat was late.
+					took = append(took, r.Elapsed()-sent)
+				}
+			})
+			r.Sleep(600 * time.Millisecond)
+			process.Resume()
+			r.Sleep(time.Millisecond)
+		}
+		if len(took) < 4 || slices.Max(took) > 4*time.Second {
+			t.Errorf("the answers took %v", took)
 		}
 	})
 }

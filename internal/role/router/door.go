@@ -41,7 +41,9 @@ type door struct {
 	wanted   [classes][]*lane // those that they wait for
 	laggards [classes]int     // how many lanes lag
 	refused  refusedParts
-	looking  bool // a task is about to look through them
+	// While storesAreFull, work on a request that is then refused would be taken from others. So requests wait whole.
+	storesAreFull bool
+	looking       bool // a task is about to look through them
 }
 
 // A posting is a sealed chain, and the lane that it is for.
@@ -97,7 +99,7 @@ func (d *door) try(w *waiter, passed []posting, now time.Duration) []posting {
 			blocked[d.companyOf(p, now)] = true
 		}
 	}
-	staysWhole := w.repeat && (blocked[usual] || blocked[laggard])
+	staysWhole := (w.repeat || d.storesAreFull) && (blocked[usual] || blocked[laggard])
 	before := len(passed)
 	w.postings, passed = takeOut(w.postings, passed, func(p posting) bool {
 		if blocked == [companies]bool{} || staysWhole {
@@ -152,7 +154,7 @@ func (d *door) finds(w *waiter, p posting, linesOpen bool, now time.Duration) bo
 
 // isFull reports whether a lane has neither credit nor a place in its line. One that is silent or refuses early has no line.
 func (d *door) isFull(l *lane, c class, now time.Duration) bool {
-	if l.isSilent(now) || l.demands[c].lags && !d.refused.comeAgain(now) {
+	if l.isSilent(now) || l.demands[c].lags && !d.storesAreFull && !d.refused.comeAgain(now) {
 		return !l.bears(c, allCharged)
 	}
 	return !l.bears(c, fullLine)

@@ -55,7 +55,7 @@ const (
 
 func (d *door) companyOf(p posting, now time.Duration) company {
 	switch c := p.first.class; {
-	case p.to.demands[c].lags && 2*d.laggards[c] < len(d.router.layout.Load().serving):
+	case p.to.demands[c].lags && !d.storesAreFull && 2*d.laggards[c] < len(d.router.layout.Load().serving):
 		return laggard
 	case p.to.isSilent(now):
 		return silent
@@ -64,10 +64,10 @@ func (d *door) companyOf(p posting, now time.Duration) company {
 }
 
 // findLaggards is called once in each beat.
-func (d *door) findLaggards(lanes []*lane, now time.Duration) {
+func (d *door) findLaggards(lanes []*lane, storesAreFull bool, now time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.laggards = [classes]int{}
+	d.laggards, d.storesAreFull = [classes]int{}, storesAreFull
 	for _, l := range lanes {
 		failover := l.muteness.note(l.isSilent(now))
 		for c := range classes {

@@ -45,6 +45,7 @@ type lane struct {
 	calls      []*call
 	starting   bool // a task is about to make a call
 	answeredAt time.Duration
+	load       int // its leader's, as of then
 }
 
 func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), forLate bool) *lane {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -57,7 +58,7 @@ func (l *lane) offer(p *parcel) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	line := l.line[p.class]
-	if mayPass := len(line) == 0 || p.place.isModest(); mayPass && l.hasCredit(p.class, p.place.overdraft()) {
+	if mayPass := len(line) == 0 && !l.fillsStep() || p.place.isModest(); mayPass && l.hasCredit(p.class, p.place.overdraft()) {
 		l.gather(p)
 		return
 	}
@@ -65,10 +66,11 @@ func (l *lane) offer(p *parcel) {
 	l.line[p.class] = slices.Insert(line, i, p)
 }
 
-// fillsStep reports whether the lane has gathered a step's part of its credit. If one call took all of that, the group would be swamped
-// and idle by turns. Many points do not wait for the step, and so overlap by themselves. It needs the lock.
+// fillsStep reports whether the lane has gathered a step's part of its credit. If one call took all of that, a busy leader would be
+// swamped and idle by turns. Many points do not wait for the step, and so overlap by themselves. It needs the lock.
 func (l *lane) fillsStep() bool {
-	return l.step() == rpc.BeatLength && l.points < leastPressing && int64(l.points) > l.credit.Load()/spentIn
+	isSpread := 2*l.load >= batch.FullLoad && l.step() == rpc.BeatLength && l.points < leastPressing
+	return isSpread && int64(l.points) > l.credit.Load()/spentIn
 }
 
 // advanceLine gathers the parcels for which there is credit. It needs the lock.

@@ -155,9 +155,16 @@ type cue struct {
 	stop    bool     // the router's task ends
 }
 
-// next ends a beat in which so many calls were made. odd says that a longStep would not begin now, pressed that requests wait for
-// their groups, and crowded that many other routers are sending.
-func (h *rhythm) next(calls int, odd, pressed, crowded bool) (c cue) {
+// A scene is what bears on the step, beside the router's own traffic.
+type scene struct {
+	odd     bool // a longStep would not begin now
+	pressed bool // requests wait for their groups
+	crowded bool // many other routers are sending
+	roomy   bool // the stores have time for calls in every beat
+}
+
+// next ends a beat in which so many calls were made.
+func (h *rhythm) next(calls int, in scene) (c cue) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	last := h.beat
@@ -171,7 +178,7 @@ func (h *rhythm) next(calls int, odd, pressed, crowded bool) (c cue) {
 		c.answers = h.goOnCounting(last)
 	} else {
 		h.recent = h.recent.fadeInto(last)
-		h.review(odd, pressed, crowded)
+		h.review(in)
 	}
 	h.running = h.idle < idleBeats
 	c.step, c.stop = h.step, !h.running
@@ -197,26 +204,28 @@ func (h *rhythm) goOnCounting(last traffic) (answers []answer) {
 }
 
 // review chooses the step, and begins a headcount if one is due.
-func (h *rhythm) review(odd, pressed, crowded bool) {
+func (h *rhythm) review(in scene) {
 	recent := h.recent
 	quiet := h.step == 0 && (recent.beats < firstBeats || recent.calls < busyCalls*recent.beats)
 	switch {
 	case h.calm > calmBeats:
 		h.step, h.count = 0, headcount{}
 	case quiet:
-	case crowded && recent.waitsLong():
+	case in.crowded && in.roomy:
+		h.step = rpc.BeatLength
+	case in.crowded && recent.waitsLong():
 		h.step = recent.stepIfSmall(recent.small)
 	case recent.mostlyRested():
 		h.step = recent.longestStep()
 		h.count.takeAsScheduled(recent.arrivalsIn(rpc.BeatLength))
-	case pressed:
+	case in.pressed:
 		h.step = max(h.step, rpc.BeatLength) // The groups hold the senders up, whatever the step.
 	default:
 		if h.count.found == waiting {
 			h.step = h.stepFor(h.count.crowd)
 		}
 		// In the second half of a longStep few answers are due anyway.
-		if usual := recent.arrivalsIn(rpc.BeatLength); h.count.due(usual, h.open, h.step) && (odd || h.step < longStep) {
+		if usual := recent.arrivalsIn(rpc.BeatLength); h.count.due(usual, h.open, h.step) && (in.odd || h.step < longStep) {
 			h.count.begin(usual)
 		}
 	}

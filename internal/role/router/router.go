@@ -57,13 +57,14 @@ type Router struct {
 	// CutOffFor may be set before the first write. It returns how long the node has reached no group.
 	CutOffFor func() time.Duration
 
-	rt     sched.Runtime
-	agent  Agent
-	cores  int
-	rhythm rhythm
-	queue  queue
-	door   door
-	series seriesState
+	rt       sched.Runtime
+	agent    Agent
+	cores    int
+	rhythm   rhythm
+	queue    queue
+	door     door
+	lateness lateness
+	series   seriesState
 
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex

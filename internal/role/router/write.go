@@ -19,10 +19,12 @@ type Write struct {
 	Prefix string
 	// Memory is what the body takes now, in bytes. Cost is about how long it takes to read, in bytes of lines that take as long.
 	Memory, Cost int64
-	Sender       *Sender
-	Source       Source
+	// Unread is for how long its last bytes may have waited for the port.
+	Unread time.Duration
+	Sender *Sender
+	Source Source
 
-	arrived time.Duration
+	arrived time.Duration // from when its time to answer counts
 	since   time.Duration // when its wait began, which leaves out its own unpacking
 	weighed bool          // its Cost has been measured
 	class   class
@@ -84,7 +86,7 @@ func (r *Router) Offer(writes ...*Write) {
 	now := r.rt.Elapsed()
 	r.askedAt.Store(int64(now))
 	for _, w := range writes {
-		w.arrived, w.since, w.weighed = now, now, false
+		w.arrived, w.since, w.weighed = now-min(w.Unread+r.lateness.margin(), mostEarly), now, false
 		w.class, w.age = live, 0
 		if !w.Packed {
 			w.class, w.age = r.guessClass(w.Lines, w.Unit, now)

@@ -130,6 +130,9 @@ func (s *Store) describeBudget(report *cluster.Report) {
 func (s *Store) offer(w *write, view *cluster.View) {
 	c := w.whole()
 	s.timeCall(&c, w)
+	if view.Format >= cluster.FormatLoad {
+		c.load = loadOf(s.host.Scheduler.Spare())
+	}
 	var refused []int
 	if crowding := w.crowding(); crowding >= crowded {
 		refused = slices.DeleteFunc(w.machine.engine.Strangers(w.points), w.isLate) // Late points need no room.

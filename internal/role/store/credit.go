@@ -68,3 +68,8 @@ func (c *credit) grant(router string, spare float64) int {
 	least := max(spare*spare, 1.0/tightLeast) * float64(batch.FirstCredit(routers))
 	return int(max(share*span/float64(creditMemory), least, 1))
 }
+
+// loadOf returns the batch.Answer's Load, given the part of the store's cores that is spare.
+func loadOf(spare float64) int {
+	return min(max(1, int(math.Round(batch.FullLoad*(1-spare)))), batch.FullLoad)
+}

@@ -39,6 +39,7 @@ type call struct {
 	from     string
 	hold     time.Duration // how long it should wait for others, if it was sent on the beat
 	pace     int           // the pace to put in its answer
+	load     int           // likewise
 	reply    func(answer []byte, err error)
 }
 
@@ -206,7 +207,7 @@ func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
 }
 
 func (c call) answer(credit int, outcomes []byte, err error) {
-	answer := batch.Answer{Points: c.points, Credit: credit, Pace: c.pace, Outcomes: outcomes}
+	answer := batch.Answer{Points: c.points, Credit: credit, Pace: c.pace, Load: c.load, Outcomes: outcomes}
 	c.reply(answer.Append(make([]byte, 0, 12+len(outcomes)+cluster.StampBytes)), err)
 }
 

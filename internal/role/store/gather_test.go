@@ -56,7 +56,7 @@ func (r *gatherRig) write(letters string) (text string) {
 	if r.onBeat {
 		hold = r.beat.PassOnDelay(false, r.hasTime)
 	}
-	r.offer(call{nil, 0, entry.Points{Sheets: []byte(letters)}.Encode(), len(letters), "router", hold, 1, func(reply []byte, err error) {
+	r.offer(call{nil, 0, entry.Points{Sheets: []byte(letters)}.Encode(), len(letters), "router", hold, 1, 0, func(reply []byte, err error) {
 		answer, _ := batch.ReadAnswer(reply)
 		text = fmt.Sprintf("%d %s %v", answer.Points, answer.Outcomes, err)
 		done.Notify()

@@ -27,6 +27,9 @@ const (
 	closed
 )
 
+// socketBytes is about how much of a body the kernel may hold unread.
+const socketBytes = 4 << 20
+
 // A conn is one connection to the port.
 type conn struct {
 	server *Server
@@ -64,6 +67,9 @@ func (c *conn) read(r *reader, events uint32, now time.Duration) {
 	}
 	if c.state == lent || c.state == lending || c.state == closed {
 		return
+	}
+	if events != 0 && !c.revisit && c.state != storing {
+		c.write.WholeFrom = now // It is the loop's doing if the body is read later than that.
 	}
 	if events != 0 {
 		c.socket.readable = true
@@ -119,6 +125,9 @@ func (c *conn) receive(r *reader, now time.Duration) {
 			c.lendLocked(c.head.before, body.Bytes)
 			body.Release()
 			return
+		}
+		if c.length-len(c.upload.Bytes) > socketBytes {
+			c.write.WholeFrom = now
 		}
 		large := c.length > intake.SmallBytes
 		if large && r.bulk >= roundBytes {

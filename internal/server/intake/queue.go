@@ -48,6 +48,8 @@ type Write struct {
 	Body
 	Format
 	Sender *router.Sender
+	// WholeFrom, if set, is the earliest elapsed time at which the body may have been there whole.
+	WholeFrom time.Duration
 	// Done gets the outcome, on any goroutine. It must not block.
 	Done func(Outcome)
 
@@ -56,12 +58,15 @@ type Write struct {
 
 // Offer queues writes whose last bytes have just arrived. It does not block.
 func (q *Queue) Offer(writes ...*Write) {
-	queued := make([]*router.Write, 0, len(writes))
+	queued, now := make([]*router.Write, 0, len(writes)), elapsed()
 	for _, w := range writes {
 		q.noteArrival(len(w.Bytes))
 		s := &w.source
 		*s = source{write: w, router: q.router}
 		s.queued.Sender, s.queued.Source, s.queued.Prefix = w.Sender, s, w.Prefix
+		if w.WholeFrom != 0 {
+			s.queued.Unread = now - w.WholeFrom
+		}
 		s.describe(w.JSON || w.Encoding != Identity)
 		if w.Encoding != Identity {
 			s.queued.Cost *= usualRatio

@@ -21,8 +21,8 @@ import (
 type Cluster struct {
 	// Before, if set, runs at the start of each call to a group. It may wait, and its error is the call's.
 	Before func(group timeline.GroupID, points int, timeout time.Duration) error
-	// Credit and Pace are those of every answer.
-	Credit, Pace int
+	// Credit, Pace and Load are those of every answer.
+	Credit, Pace, Load int
 	// CutOff keeps new views from the router unless it asks for one, and ControlDown keeps them even then.
 	CutOff, ControlDown bool
 	// Relayed says that the router's calls share messages, and TeamIsBusy that other routers' do too.
@@ -193,7 +193,7 @@ func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Dur
 	if !slices.ContainsFunc(outcomes, func(o byte) bool { return !point.Outcome(o).Accepted() }) {
 		outcomes = nil
 	}
-	return batch.Answer{Points: points.Len() - c.Uncounted, Credit: c.Credit, Pace: c.Pace, Outcomes: outcomes}.Append(nil), nil
+	return batch.Answer{Points: points.Len() - c.Uncounted, Credit: c.Credit, Pace: c.Pace, Load: c.Load, Outcomes: outcomes}.Append(nil), nil
 }
 
 func (c *Cluster) store(k key, values []point.Value) point.Outcome {
