@@ -43,11 +43,19 @@ type Converter struct {
 	// These are the parts of the present reading, as a line has them.
 	meter, stamp, fields []byte
 	text                 []byte
+	spelling
 }
 
 // Append appends one line for each reading of the text. One that cannot be a line gets an empty line, and is passed to refuse with its
 // number from 1. If the text is not JSON, Append fails, and the caller drops what it has been told.
 func (c *Converter) Append(dst, text []byte, refuse func(reading int, cause error)) ([]byte, error) {
+	if lines, usual := c.appendUsual(dst, text); usual {
+		return lines, nil
+	}
+	return c.appendAny(dst, text, refuse)
+}
+
+func (c *Converter) appendAny(dst, text []byte, refuse func(reading int, cause error)) ([]byte, error) {
 	number := 0
 	err := c.each(c.sourceOf(text), func() error {
 		number++
@@ -193,8 +201,8 @@ func (c *Converter) setMeter(value jsontext.Value) error {
 
 // appendLine uses the measurement that every cluster takes.
 func (c *Converter) appendLine(dst []byte) []byte {
-	dst = appendEscaped(append(dst, "_,"...), c.MeterTag)
-	dst = append(append(dst, '='), c.meter...)
+	c.prepare()
+	dst = append(append(dst, c.head...), c.meter...)
 	dst = append(append(dst, ' '), c.fields[len(","):]...)
 	return append(append(dst, ' '), c.stamp...)
 }

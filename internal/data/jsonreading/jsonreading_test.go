@@ -68,6 +68,60 @@ func FuzzThereIsOneLineForEachReading(f *testing.F) {
 	})
 }
 
+// sameBothWays reports whether the text is a usual one.
+func sameBothWays(t *testing.T, text []byte, unit time.Duration) bool {
+	c := Converter{MeterTag: "the meter", Unit: unit}
+	got, usual := c.appendUsual(nil, text)
+	if !usual {
+		return false
+	}
+	want, err := c.appendAny(nil, text, func(_ int, cause error) { t.Errorf("%q is usual, but %v", text, cause) })
+	if err != nil || !bytes.Equal(got, want) {
+		t.Errorf("%q gives %q, and the decoder %q, %v", text, got, want, err)
+	}
+	return true
+}
+
+const usualText = `[{"meter":"a/1","time":9223372036854,"v":-0.50,"w":null} ,{"x":0,"time":"2027-01-01T00:00:00Z","meter":70}]` + "\n" + `{"meter":"b","time":1.5,"y":10}`
+
+func TestAnyChangeToAUsualTextIsJudgedAsByTheDecoder(t *testing.T) {
+	const others = "\x00\x0b\t \"\\,:{}[]-+.019eEnm=\x7f\xc3"
+	for _, unit := range []time.Duration{time.Nanosecond, time.Millisecond, time.Minute} {
+		if usual := sameBothWays(t, []byte(usualText), unit); usual != (unit == time.Millisecond) {
+			t.Errorf("in units of %v, the text is usual: %v", unit, usual)
+		}
+		for _, text := range []string{usualText, strings.NewReplacer("9223372036854", "12", "1.5", "3").Replace(usualText)} {
+			for at := range len(text) {
+				sameBothWays(t, []byte(text[:at]), unit)
+				sameBothWays(t, []byte(text[:at]+text[at+1:]), unit)
+				for i := range len(others) {
+					sameBothWays(t, []byte(text[:at]+others[i:i+1]+text[at:]), unit)
+					sameBothWays(t, []byte(text[:at]+others[i:i+1]+text[at+1:]), unit)
+				}
+			}
+		}
+	}
+}
+
+func TestAConverterFollowsAChangeOfItsSettings(t *testing.T) {
+	var c Converter
+	for _, want := range []struct {
+		tag  string
+		unit time.Duration
+		line string
+	}{{"a", time.Second, "_,a=m v=1 5000000000\n"}, {"a", time.Microsecond, "_,a=m v=1 5000\n"}, {"b", time.Microsecond, "_,b=m v=1 5000\n"}} {
+		c.MeterTag, c.Unit = want.tag, want.unit
+		if line, err := c.Append(nil, []byte(`{"meter":"m","time":5,"v":1}`), nil); string(line) != want.line {
+			t.Errorf("%+v gives %q: %v", want, line, err)
+		}
+	}
+}
+
+func FuzzAUsualTextIsJudgedAsByTheDecoder(f *testing.F) {
+	f.Add([]byte(usualText))
+	f.Fuzz(func(t *testing.T, text []byte) { sameBothWays(t, text, time.Millisecond) })
+}
+
 func BenchmarkAppend(b *testing.B) {
 	const readings = 5000
 	for name, format := range map[string]string{
