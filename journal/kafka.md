@@ -34,6 +34,16 @@ A partition may be taken away while its records are on their way. That needs no 
 | One reading in JSON each | 0.41, 0.42, 0.42 |
 | 100 readings in JSON each | 0.57, 0.58, 0.62 |
 
+The library's decoder checked each reading, and a second pass took it apart. Usual readings now take one pass of our own, which gives up at anything odd and leaves the whole text to the decoder. A test and a fuzzer hold the two ways against each other.
+
+| JSON, in three alternating runs on one core | Before | After |
+|---|---|---|
+| One reading each | 0.51, 0.46, 0.50 | **0.86, 0.88, 0.83** |
+| 100 readings each | 0.90, 0.79, 0.85 | 1.68, 1.77, 1.75 |
+
+Single readings still miss the goal. About 0.8 µs of each record is the Kafka client's, the broker's and the garbage collector's, as for a line.
+The first version worked out the unit's zeros once for each converter. Routers pool converters across requests of different precision, so that would have misplaced points. It was found by reading the callers, before it ran.
+
 ## Tests that went
 
 Those of `deploy/telegraf.conf` tested its buffer. What they demanded of the chain is now demanded of its successors: exact ids (`TestAReadingInJSONIsStoredExactlyOrRefusedByItself`), nothing dropped for a wrong token or a proxy's answer (`TestNoOffsetIsCommittedForWhatIsNotStored`), kills of each part (`TestConsumeCarriesEveryMessageFromKafkaWhileEachPartIsKilled`), and a long stop (`TestConsumeRidesOutAnOutageOfTheWholeClusterThatOutlastsTheLateWindow`).

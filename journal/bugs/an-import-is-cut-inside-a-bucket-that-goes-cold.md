@@ -12,6 +12,9 @@ A replace with the whole bucket mends that, and any bucket that the bug has left
 
 **Rejected.** Keeping a day hot while an edit runs would outlast a leader. But a stopped import runs for another hour, and overlapping ones could keep a day hot for ever.
 
+**Left open.** A piece that is sent again after its bucket has gone cold may get a `conflict` for a row that it stored as hot, if the bucket also has readings that the piece lacks. The summary cannot show whether it has that row, and the refusal now says so.
+Accepting the rows that were not staged the first time looks like a cure, but one of them may have been refused as hot, and would then pass for stored. Only the sender has both answers. A cure needs `points` to say which rows it staged, and the command to keep that.
+
 **Tests.** `TestNoRequestEndsWithinAMetersBucket`, `TestNoCallEndsWithinAMetersBucket`, `TestABucketThatGoesColdBetweenTwoRequestsIsJudgedWhole`, and the case "the earlier part" of `TestACorrectionDropsNoReadingThatItDoesNotName`.
 
 **Cost.** One strip of each request and call is coded again, and a leader writes an import's hot points to one more file, with no sync.

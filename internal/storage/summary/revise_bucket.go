@@ -10,7 +10,7 @@ import (
 
 // The causes for which the new points of an occupied bucket are refused.
 const (
-	otherSummary = "the cold bucket has another summary; to change it, replace all of its points"
+	otherSummary = "the cold bucket has another summary, which may have some of these points already; to change it, replace all of its points"
 	fewerPoints  = "the cold bucket has more points than these; a replacement needs all of them"
 	omittedField = "the cold bucket has a field that these points lack, so they must be exactly as many as it has"
 	fewerValues  = "the cold bucket has more values of a field than these points; give all of them, or none"
