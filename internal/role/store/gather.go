@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -23,6 +24,9 @@ const (
 	// miss the next sync.
 	eagerEntries = 3
 	maxWait      = 100 * time.Millisecond
+	// A router that gets few requests keeps no beat, and many such routers would cost an entry for each call. So with manyRouters, the
+	// calls that follow an entry within a joinStep wait for that to end. See journal/entries-off-the-beat.md.
+	manyRouters, joinStep = 8, rpc.BeatLength / 4
 	// An entry takes no call that would bring it beyond maxGatheredBytes.
 	maxGatheredBytes = 512 << 10
 	// Entries for calls that are late take up to 3% of a small machine. A store makes them while it has stragglersSpare, so an
@@ -71,11 +75,12 @@ type gatherer struct {
 	record func(entry, outcomes []byte, then func(recorded bool))
 
 	mu      sync.Mutex
-	calls   []call // not yet proposed
-	bytes   int    // in those
-	tended  bool   // a task will propose them
-	limited bool   // a task will propose them within maxWait
-	entries int    // proposed, with no answer
+	calls   []call        // not yet proposed
+	bytes   int           // in those
+	tended  bool          // a task will propose them
+	limited bool          // a task will propose them within maxWait
+	entries int           // proposed, with no answer
+	tookAt  time.Duration // when it last proposed some
 	credit  credit
 }
 
@@ -87,6 +92,9 @@ func (g *gatherer) offer(c call) {
 		ready = g.take()
 	}
 	g.calls, g.bytes = append(g.calls, c), g.bytes+len(c.entry)
+	if c.hold == 0 && g.entries < eagerEntries && len(g.credit.byRouter) >= manyRouters {
+		c.hold = max(0, g.tookAt+joinStep-g.rt.Elapsed())
+	}
 	var own []call
 	switch {
 	case c.hold > 0 && !g.tended:
@@ -149,7 +157,7 @@ func (s *Store) passOn() {
 func (g *gatherer) take() (calls []call) {
 	calls, g.calls, g.bytes = g.calls, nil, 0
 	if len(calls) > 0 {
-		g.entries++
+		g.entries, g.tookAt = g.entries+1, g.rt.Elapsed()
 	}
 	return calls
 }

@@ -195,3 +195,26 @@ func TestARouterThatComesLateGetsAnEqualShare(t *testing.T) {
 		t.Errorf("they have %v in flight", flights)
 	}
 }
+
+func TestCallsOffTheBeatShareEntriesOnlyAmongManyRouters(t *testing.T) {
+	const calls, gap = 200, 2 * time.Millisecond
+	for routers, most := range map[int]int{manyRouters - 1: calls, manyRouters: int(calls*gap/joinStep) + 2} {
+		simulateGathering(t, func(r *gatherRig) {
+			r.credit.observe("router", 1, 0)
+			for i := range routers - 1 {
+				r.credit.observe(fmt.Sprint(i), 1, 0)
+			}
+			_ = sched.Parallel(r.World, calls, calls, func(i int) error {
+				r.Sleep(time.Duration(i) * gap)
+				start := r.Elapsed()
+				if r.write("a"); r.Elapsed()-start > joinStep+commitTime {
+					t.Errorf("call %d took %v", i, r.Elapsed()-start)
+				}
+				return nil
+			})
+			if len(r.log) > most || len(r.log) < most*3/4 {
+				t.Errorf("%d routers' calls made %d entries, want about %d", routers, len(r.log), most)
+			}
+		})
+	}
+}
