@@ -127,6 +127,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [format-3](format-3.md) | A rolling upgrade, or one stop of all nodes? |
 | [splitting-consensus](splitting-consensus.md), [splitting-the-cold-tier](splitting-the-cold-tier.md) | How were the largest types split, and how do we know that nothing changed? |
 | [entries-and-recovery](entries-and-recovery.md) | How can no reader of the log skip a kind of entry? |
+| [entries-off-the-beat](entries-off-the-beat.md) | Which of replication's packets are worth saving? |
 | [peer-health](peer-health.md) | What does a node know of its peers, in one place? |
 
 ## Changing the partitions
