@@ -130,6 +130,10 @@ func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raf
 	for i, s := range log.slots {
 		r.lineage = r.lineage.Put(s.entry(log.base + 1 + uint64(i)))
 	}
+	// What it has yet to replay is old, however few entries that is. The first of them alone can take seconds.
+	for tick := range uint64(len(r.commits)) {
+		r.commits.record(tick, hard.Commit)
+	}
 	r.mu.r = r
 	r.locked(func() {}) // which publishes the first glance
 	var err error

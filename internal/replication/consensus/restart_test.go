@@ -7,9 +7,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// stopAll kills the three nodes with a long log to replay, and starts them again.
-func (g *trio) stopAll() {
-	g.write(30 * time.Second)
+// stopAll kills the three nodes with a log of some length to replay, and starts them again.
+func (g *trio) stopAll(log time.Duration) {
+	g.write(log)
 	view := g.hosts[0].view.Load()
 	for _, p := range g.processes {
 		p.Kill()
@@ -24,11 +24,22 @@ func (g *trio) stopAll() {
 
 func TestAfterAStopOfAllNodesTheSpareLeavesTheReplayToTheOthers(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
-		g.stopAll()
+		g.stopAll(30 * time.Second)
 		g.w.Sleep(20 * time.Second)
 		g.write(time.Second)
 		if g.replica(1).standing() != current || !g.replica(2).Report().CaughtUp || g.work[2] > g.work[1]/5 {
 			t.Errorf("the members have applied %v entries, and the spare reports %+v", g.work, g.replica(2).Report())
+		}
+	})
+}
+
+func TestALeaderTakesNoWriteBehindAShortReplayThatIsSlow(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.stopAll(time.Second)
+		g.drag = [3]time.Duration{50 * time.Millisecond, 50 * time.Millisecond, 50 * time.Millisecond}
+		g.w.Sleep(1500 * time.Millisecond)
+		if r := g.replica(0); r.Leads() == 0 || r.Propose([]byte("entry"), func([]byte, error) {}) == nil {
+			t.Errorf("the preferred member does not lead, or takes a write with only %d of %d entries applied", g.work[0], g.acked)
 		}
 	})
 }
