@@ -38,7 +38,7 @@ func TestALeaderTakesNoWriteBehindAShortReplayThatIsSlow(t *testing.T) {
 		g.stopAll(time.Second)
 		g.drag = [3]time.Duration{50 * time.Millisecond, 50 * time.Millisecond, 50 * time.Millisecond}
 		g.w.Sleep(1500 * time.Millisecond)
-		if r := g.replica(0); r.Leads() == 0 || r.Propose([]byte("entry"), func([]byte, error) {}) == nil {
+		if r := g.replica(0); !r.leading || r.Propose([]byte("entry"), func([]byte, error) {}) == nil {
 			t.Errorf("the preferred member does not lead, or takes a write with only %d of %d entries applied", g.work[0], g.acked)
 		}
 	})
