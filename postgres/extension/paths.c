@@ -86,9 +86,9 @@ static void offer_lookups(Source *source) {
 
 static void offer_paths(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
 	Source *source = rel->fdw_private;
-	double listed = INFINITY;
-	Var *listing = ws_listing_column(source, &listed);
-	Estimate whole = ws_estimate(source, rel->baserestrictinfo, INFINITY), narrowed = ws_estimate(source, rel->baserestrictinfo, listed);
+	Listing *listing = ws_listing(source);
+	Estimate whole = ws_estimate(source, rel->baserestrictinfo, INFINITY);
+	Estimate narrowed = listing ? ws_estimate(source, rel->baserestrictinfo, listing->rows) : whole;
 	if (narrowed.total < whole.total) {
 		source->listing = listing;
 		whole = narrowed;

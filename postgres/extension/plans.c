@@ -15,7 +15,7 @@ static char *spell_clauses(Source *source, Oid relation, List *clauses) {
 	foreach (cell, clauses) {
 		Node *clause = copyObject(lfirst(cell));
 		appendStringInfoString(words, words->len ? " AND " : "");
-		if (!ws_needs_plan(clause, source->rel)) {
+		if (!ws_needs_plan(clause, source->rel->relids)) {
 			ChangeVarNodes(clause, source->rel->relid, 1, 0);
 			appendStringInfoString(words, deparse_expression(clause, deparse_context_for(get_rel_name(relation), relation), false, false));
 			continue;
@@ -106,9 +106,9 @@ ForeignScan *ws_plan(PlannerInfo *root, RelOptInfo *rel, Oid relation, ForeignPa
 	Clauses clauses = sort_clauses(source, restrictions);
 	char *pushed = spell_clauses(source, relation, clauses.pushed), *time_order = strVal(linitial(path->fdw_private));
 	if (source->listing && bms_equal(PATH_REQ_OUTER(&path->path), rel->lateral_relids)) {
-		add_filter(&clauses, ws_listing_filter(source, source->listing));
+		add_filter(&clauses, ws_listing_filter(root, source->listing));
 		pushed = psprintf("%s%s(meter is among those of %s)", pushed, pushed[0] ? " AND " : "",
-			quote_identifier(planner_rt_fetch(source->listing->varno, root)->eref->aliasname));
+			quote_identifier(planner_rt_fetch(source->listing->column->varno, root)->eref->aliasname));
 	}
 	StringInfo members = makeStringInfo(), words = makeStringInfo();
 	appendStringInfo(members, "\"table\":\"%s\",\"merged\":%s,\"any_rows\":%s,\"first\":\"%s\",", ws_table_names[source->table],

@@ -66,6 +66,13 @@ typedef struct Column {
 	const char *name; /* of the field, label or figure; else empty */
 } Column;
 
+/* A Listing is a query over some of the other tables, whose column has all the meters that can join. */
+typedef struct Listing {
+	Var *column;
+	List *tables, *clauses;
+	double rows;
+} Listing;
+
 /* A Source is what the planner knows of one table in a query. */
 typedef struct Source {
 	Table table;
@@ -83,8 +90,8 @@ typedef struct Source {
 	bool only_last;
 	/* stored has the placeholders for what the stores compute, and stored_columns a Column for each. */
 	List *stored, *stored_columns;
-	/* listing, if set, is the column of another table whose ids narrow the scan. */
-	Var *listing;
+	/* listing, if set, narrows the scan. */
+	Listing *listing;
 } Source;
 
 extern const char *const ws_table_names[TABLES];
@@ -159,12 +166,12 @@ extern bool ws_needs_only_last(Source *source);
 /* ws_join_clauses returns the RestrictInfos that would be Filters, given a row of the other tables. */
 extern List *ws_join_clauses(Source *source);
 
-/* ws_listing_column returns the column of the smallest table that lists all the meters which can join, and its rows; or NULL. */
-extern Var *ws_listing_column(Source *source, double *rows);
-extern Filter *ws_listing_filter(Source *source, Var *column);
+/* ws_listing returns the shortest Listing, or NULL. */
+extern Listing *ws_listing(Source *source);
+extern Filter *ws_listing_filter(PlannerInfo *root, Listing *listing);
 
-/* ws_needs_plan reports whether an expression needs more than one table's row and the statement's parameters. */
-extern bool ws_needs_plan(Node *expression, RelOptInfo *rel);
+/* ws_needs_plan reports whether an expression needs more than the rows of some tables and the statement's parameters. */
+extern bool ws_needs_plan(Node *expression, Relids tables);
 
 /* paths.c, estimates.c and plans.c are the planner's part, and scan.c is the executor's. */
 

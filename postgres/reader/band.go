@@ -45,6 +45,17 @@ func bandsOf(f filter) []band {
 	return []band{{f.Name, first, last}}
 }
 
+// mayHaveKept reports whether the filters may keep a point of one summary. fields names the run's.
+func mayHaveKept(bands []band, fields []string, run *client.Run, row int) bool {
+	for _, b := range bands {
+		field := run.Summaries[slices.Index(fields, b.field)]
+		if leaves := field.Min[row] <= b.low || field.Max[row] >= b.high; !leaves {
+			return false
+		}
+	}
+	return true
+}
+
 // errEnough ends an answer whose rest is not wanted.
 var errEnough = errors.New("the rest of the answer is not wanted")
 
@@ -81,11 +92,8 @@ func (s *scan) metersOutside(q client.Query, bands []band) (meters []string, nex
 		return nil, "", err
 	}
 	err = s.each(runs, func(run *client.Run) error {
-		for _, b := range bands {
-			field := run.Summaries[slices.Index(runs.Fields, b.field)]
-			if leaves := field.Min[0] <= b.low || field.Max[0] >= b.high; !leaves {
-				return nil
-			}
+		if !mayHaveKept(bands, runs.Fields, run, 0) {
+			return nil
 		}
 		if len(meters) == metersAtOnce {
 			next = run.Meter

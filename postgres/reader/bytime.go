@@ -127,16 +127,17 @@ func (p *search) fetch(window choice) (held heldRows, nearest int64, _ error) {
 	inner := *p.scan
 	inner.out = p.out.holding()
 	held.wire = inner.out
-	c := copier{scan: &inner, seen: func(run *client.Run) (first, end int, _ error) {
+	c := copier{scan: &inner}
+	c.seen = func(run *client.Run) (first, end int, _ error) {
 		if run.IsSummary() {
-			return 0, 0, &coldError{run.Meter, run.Times[len(run.Times)-1], run.Ends[len(run.Ends)-1]}
+			return 0, 0, c.missedPoints(window, run)
 		}
 		first, end = within(window, run)
 		if held.times = append(held.times, run.Times[first:end]...); p.bytesOf(len(held.times)) > p.room {
 			return 0, 0, errEnough
 		}
 		return first, end, nil
-	}}
+	}
 	err := c.copyPoints(window)
 	if errors.Is(err, errEnough) {
 		if nearest = slices.Min(held.times); p.backwards {

@@ -75,23 +75,31 @@ func within(chosen choice, run *client.Run) (first, end int) {
 	return first, end
 }
 
-// points sends each point as a row. It fails at the first summary, unless the rows so far may turn out to be too few for a query that
-// wants any few. It then sends the other points first.
+// missedPoints returns a coldError for the last of a run's summaries whose points the query may need, or nil.
+func (c *copier) missedPoints(chosen choice, run *client.Run) error {
+	for row := len(run.Times) - 1; row >= 0; row-- {
+		if mayHaveKept(chosen.bands, c.answered, run, row) {
+			return &coldError{run.Meter, run.Times[row], run.Ends[row]}
+		}
+	}
+	return nil
+}
+
+// points sends each point as a row. It fails at the first summary that it needs, unless the query wants any few rows and has had some.
+// The other points then come first.
 func (s *scan) points(chosen choice) error {
 	var met error
-	c := copier{scan: s, seen: func(run *client.Run) (first, end int, _ error) {
+	c := copier{scan: s}
+	c.seen = func(run *client.Run) (first, end int, _ error) {
 		if !run.IsSummary() {
 			first, end = within(chosen, run)
 			return first, end, nil
 		}
-		if met == nil {
-			met = &coldError{run.Meter, run.Times[0], run.Ends[0]}
-		}
-		if s.AnyRows && s.out.sentAny {
+		if met = cmp.Or(met, c.missedPoints(chosen, run)); s.AnyRows && s.out.sentAny {
 			return 0, 0, s.out.flush()
 		}
 		return 0, 0, met
-	}}
+	}
 	err := c.copyPoints(chosen)
 	return cmp.Or(err, met)
 }

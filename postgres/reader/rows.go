@@ -28,7 +28,9 @@ type copier struct {
 
 	// places has the place of each output among the answer's fields or labels, or -1.
 	places []int
-	width  int
+	// answered has the answer's fields.
+	answered []string
+	width    int
 }
 
 // copy asks a question, with the labels of the outputs, and sends the rows.
@@ -95,7 +97,7 @@ func (s *scan) each(runs *client.Runs, use func(*client.Run) error) error {
 }
 
 func (c *copier) findPlaces(runs *client.Runs) error {
-	c.places, c.width = c.places[:0], len(c.Outputs)
+	c.places, c.width, c.answered = c.places[:0], len(c.Outputs), runs.Fields
 	for _, output := range c.Outputs {
 		place, isRequired := slices.Index(runs.Fields, output.Name), slices.Contains(ofFields, output.Holds)
 		switch output.Holds {

@@ -175,7 +175,11 @@ func (d *draft) aggregate() string {
 // from returns the table, perhaps in a subquery or a join.
 func (d *draft) from() (sql string, hasCustomers bool) {
 	table := fmt.Sprintf("(SELECT * FROM %s r WHERE %s) r", d.table, d.where())
-	customers := "(SELECT * FROM own.customers WHERE " + d.one("true", "tariff = 'T0'", "meter = $meter", "rooms = 97") + ") c"
+	customers := "(SELECT * FROM own.customers WHERE " + d.one("true", "tariff = 'T0'", "meter = $meter", "rooms = 97",
+		"rooms IN (SELECT rooms FROM own.houses WHERE kind = 1)", "rooms NOT IN (SELECT rooms FROM own.houses WHERE kind = 1)") + ") c"
+	if d.oneIn(4) {
+		customers = "(SELECT c.* FROM own.customers c " + d.one("", "LEFT", "RIGHT") + " JOIN own.houses h ON c.rooms = h.rooms AND kind = 2) c"
+	}
 	switch d.random.IntN(8) {
 	case 0, 1:
 		return table + " JOIN " + customers + " ON c.meter = r.meter", true

@@ -47,6 +47,13 @@ func TestColdTimeIsExactOrSaysWhatToAsk(t *testing.T) {
 	bounds, _, _ = strings.Cut(strings.TrimPrefix(hint, "Ask for "), ", or ")
 	w.expect(median+" WHERE "+bounds, "10.5")
 
+	// Summaries can show that no cold point passes a filter.
+	w.load(points{{"b", time.Now().Add(-day).UnixNano()}: {"load": 99}})
+	w.expect("SELECT meter, load FROM readings WHERE load > 20", "b|99")
+	w.expectError("SELECT meter, load FROM readings WHERE load >= 20", notExact)
+	_, err := w.api.Delete(t.Context(), client.Deletion{Meters: []string{"b"}, From: time.Now().Add(-day - time.Hour)})
+	w.must(err)
+
 	// A tool's first look, and a look at the newest rows, need no bound while hot rows are enough.
 	w.expect("SELECT count(*) FROM (SELECT * FROM readings LIMIT 40) r", "40")
 	w.expectError("SELECT * FROM readings LIMIT 41", notExact)
@@ -75,6 +82,8 @@ func TestExplainShowsWhatIsPushed(t *testing.T) {
 	join := "SELECT sum(load) FROM readings JOIN customers c USING (meter) WHERE time >= " + literal(hot)
 	w.expectPlan(join, "merged rows", "(meter is among those of c)")
 	w.expect(join, "210")
+	w.exec("CREATE TABLE streets AS SELECT n, n / 10 AS town FROM customers; ANALYZE streets")
+	w.expectPlan(strings.Replace(join, "WHERE", "JOIN streets USING (n) WHERE town = 0 AND", 1), "InitPlan", "streets streets_1")
 	// The outer rows of a join bound the time too.
 	lookup := fmt.Sprintf(`SELECT sum(load) FROM (VALUES ('a', timestamptz %s), ('b', %s)) v (id, start)
 		JOIN readings ON meter = id AND time >= start`, literal(hot), literal(hot.Add(19*time.Minute)))

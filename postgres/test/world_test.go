@@ -247,6 +247,7 @@ CREATE SCHEMA own;
 CREATE TABLE own.customers AS SELECT meter COLLATE "default" AS meter, 'T' || length(meter) % 3 AS tariff, ascii(meter) AS rooms
 FROM (SELECT DISTINCT meter FROM points WHERE meter <> 'B/1' UNION ALL VALUES ('a/0'), ('unknown'), (''), (NULL)) m;
 ALTER TABLE own.customers ALTER meter TYPE varchar(200);
+CREATE TABLE own.houses AS SELECT n AS rooms, n % 4 AS kind FROM generate_series(1, 300) n;
 CREATE INDEX ON plain.readings (meter);
 ANALYZE`
 
