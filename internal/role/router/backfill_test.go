@@ -73,6 +73,12 @@ func TestARetryOfASenderThatIsUpToDatePassesOthersBacklogs(t *testing.T) {
 		if r.Sleep(AnswerWithin); live.whole != 15 || live.slowest > 350*time.Millisecond {
 			t.Errorf("got %+v", live)
 		}
+		// Only a retry may wait for a round of the old points.
+		for i, wait := range live.waits {
+			if isRetry := (i+1)%6 == 0; !isRetry && wait > 250*time.Millisecond {
+				t.Errorf("live request %d took %v", i, wait)
+			}
+		}
 	})
 }
 

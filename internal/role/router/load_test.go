@@ -24,12 +24,14 @@ func (r *rig) limit(pointsPerSecond int) {
 // tally is what became of a stream of requests.
 type tally struct {
 	whole, shed int
-	slowest     time.Duration // among the whole ones
+	slowest     time.Duration   // among the whole ones
+	waits       []time.Duration // of each whole one, in the order of sending
 }
 
 // offer sends one sender's requests at a steady rate, whatever their answers, and waits for all.
 func (r *rig) offer(perSecond int, length time.Duration, body func() string) (t tally) {
 	requests, sender := perSecond*int(length/time.Second), new(Sender)
+	t.waits = make([]time.Duration, requests)
 	_ = sched.Parallel(r.World, requests, requests, func(i int) error {
 		r.Sleep(time.Second * time.Duration(i) / time.Duration(perSecond))
 		start := r.Elapsed()
@@ -38,7 +40,7 @@ func (r *rig) offer(perSecond int, length time.Duration, body func() string) (t 
 		case took > AnswerWithin:
 			r.t.Errorf("an answer took %v", took)
 		case len(result.Refused) == 0:
-			t.whole, t.slowest = t.whole+1, max(t.slowest, took)
+			t.whole, t.slowest, t.waits[i] = t.whole+1, max(t.slowest, took), took
 		case result.Refused[0].Lines == nil:
 			t.shed++
 		}
