@@ -60,8 +60,25 @@ The goal of three times is **missed**.
 
 - **Cache misses.** Files are in order of id and points come in order of number, so each look-up misses twice, at about 130 ns each on this machine. Loading ahead in stages hides only part of that.
   Recalling into the order of numbers would miss once for each meter and run. That is the next design to try, with only the meters that have been suspects.
-- **A late point is a chunk of one row.** Writing it takes 380 ns, sorting the batch 190, and finding its meter among the vacancies 150. Nothing else has over 80.
-  Postings in the form of sheets, which become blocks only at their first merge, would save most of the first two.
+- **A late point is a chunk of one row.** Writing it took 380 ns, sorting the batch 190, and finding its meter among the vacancies 150. Nothing else had over 80.
+
+## Late points, again
+
+The dear runs above had a cause. When the host took time, routers timed out and sent late parcels again, and the leader compared each repeat with the annex that it had just made. That cost more, and so caused more repeats.
+The leader now recognizes a late parcel by its digest, as it does a live one. With a timeout of 600 ms to provoke this, in three alternating runs:
+
+| | A late point, ns | Times that each was sent |
+|---|--:|--:|
+| Before | 6,221, 5,773, 5,179 | 3.1 to 3.7 |
+| After (`acb0f678`) | 1,652, 1,630, 1,570 | 1.2 to 1.4 |
+
+Postings in the form of sheets would have been a new format. Instead a meter's lone row is now written with no columns between, scattered ids are dealt out by their first bytes before they are sorted, and a merge compares leading keys (`fee00bda`).
+These are `BenchmarkLate`'s fleets, in ns a point:
+
+| Ids | Posting, before | After | Merging, before | After |
+|---|--:|--:|--:|--:|
+| Regional | 1,009, 1,061, 1,077 | 584, 620, 633 | 599, 611, 625 | 497, 542, 548 |
+| Scattered | 911, 999, 1,031 | 653, 677, 686 | 759, 778, 796 | 625, 627, 675 |
 
 ## Wrong guesses
 
