@@ -50,7 +50,7 @@ Calm large requests had seemed to cost 7% more than at `4c6f07b7`. These are mil
 | `a015c549`, with a stale `default.pgo` | 1.26, 1.37, 1.18 | 1.28, 1.40, 1.25 |
 
 The medians differ by 1.4%, and runs of one build by 11 to 16%. Two clusters side by side, which share the host's moods, took 681 and 674 ns a point.
-Memory rose from 251 to 264 B a meter. The bound of filed times explains 8 B of that, since it lay on the heap, where the collector doubles it.
+Memory rose from 251 to 264 B a meter. The bound of filed times takes 2 B on each of two replicas, and lay on the heap, where the collector doubles that. It now lies outside.
 
 ## What lost, or was not built
 

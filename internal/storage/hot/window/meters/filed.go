@@ -14,18 +14,18 @@ const maxLag = math.MaxUint16
 // filedPage bounds the filed times of PageMeters meters.
 type filedPage struct {
 	newest int64 // in units
-	lags   []uint16
+	marked int   // how many of its meters have a lag
 }
 
 // lagShift turns a time into units, of which a tick has 32 to 64.
 func (h *history) lagShift() uint8 { return uint8(max(bits.LeadingZeros64(h.scale)-5, 0)) }
 
-func (p *filedPage) mark(states []state, shift uint8) {
-	newest, lags := int64(0), p.lags[:len(states)]
+func (p *filedPage) mark(states []state, lags []uint16, shift uint8) {
+	newest, lags := int64(0), lags[:len(states)]
 	for i := range states {
 		newest = max(newest, states[i].until)
 	}
-	p.newest = newest >> (shift % 64)
+	p.newest, p.marked = newest>>(shift%64), len(states)
 	for i := range states {
 		lags[i] = uint16(min(p.newest-states[i].until>>(shift%64), maxLag))
 	}
@@ -39,10 +39,8 @@ func (t *Table) MarkFiled(page int) (next int) {
 	if page == len(t.filed) {
 		t.filed = append(t.filed, filedPage{})
 	}
-	p := &t.filed[page]
-	p.lags = append(p.lags, make([]uint16, count-len(p.lags))...)
 	if count > 0 {
-		p.mark(t.states.From(uint32(first))[:count], t.lagShift())
+		t.filed[page].mark(t.states.From(uint32(first))[:count], t.lags.From(uint32(first)), t.lagShift())
 	}
 	if first+count == t.Len() {
 		return 0
@@ -60,9 +58,8 @@ func (t *Table) MarkAllFiled() {
 // MayBeFiled reports whether a meter may have had a point as new as the time when it was last marked.
 func (t *Table) MayBeFiled(number uint32, time int64) bool {
 	page, place := int(number/PageMeters), int(number%PageMeters)
-	if page >= len(t.filed) || place >= len(t.filed[page].lags) {
+	if page >= len(t.filed) || place >= t.filed[page].marked {
 		return false
 	}
-	p := &t.filed[page]
-	return time>>t.lagShift() <= p.newest-int64(p.lags[place])
+	return time>>t.lagShift() <= t.filed[page].newest-int64(*t.lags.At(number))
 }

@@ -122,6 +122,7 @@ type history struct {
 	panels   panels
 	scant    bool // see SaveMemory
 	filed    []filedPage
+	lags     region.Array[uint16] // by number, below the newest of its filedPage
 	rewind   rewind
 }
 

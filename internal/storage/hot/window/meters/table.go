@@ -66,7 +66,7 @@ func newTable(scale uint64) *Table {
 // Bytes returns the memory in use.
 func (t *Table) Bytes() int64 {
 	return t.text.Bytes() + t.offsets.Bytes() + indexBytes(t.Len()) + t.tags.Bytes() + t.states.Bytes() + t.gaps.Bytes() + t.panels.bytes() +
-		4*int64(t.listed) + 2*int64(t.Len()) // the lists, and the bounds of filed times
+		t.lags.Bytes() + 4*int64(t.listed) // the lists
 }
 
 // Free gives the memory back, that of every View included.
@@ -76,6 +76,7 @@ func (t *Table) Free() {
 	t.index.slots.Free()
 	t.tags.Free()
 	t.states.Free()
+	t.lags.Free()
 	t.gaps.Free()
 	t.panels.all.Free()
 }
@@ -115,12 +116,22 @@ func (t *Table) intern(id []byte, hash uint32) (uint32, error) {
 	return number, nil
 }
 
+// growAhead extends the arrays that are kept longer than the meters. The states go last, since their length stands for all.
+func (t *Table) growAhead() error {
+	if _, err := t.tags.Take(spareStates); err != nil {
+		return err
+	}
+	if _, err := t.lags.Take(spareStates); err != nil {
+		return err
+	}
+	_, err := t.states.Take(spareStates)
+	return err
+}
+
 // add gives a meter the next number, and leaves the index to the caller.
 func (t *Table) add(id []byte, hash uint32) (number uint32, err error) {
-	if t.Len() == t.states.Len() { // These two grow ahead of the meters.
-		if _, err = t.states.Take(spareStates); err == nil {
-			_, err = t.tags.Take(spareStates)
-		}
+	if t.Len() == t.states.Len() {
+		err = t.growAhead()
 	}
 	var offset uint32
 	if err == nil {
