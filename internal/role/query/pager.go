@@ -30,6 +30,7 @@ type pager struct {
 	// A large page is late once it has had mostTime, in computing and in waits for the cold store or a disk.
 	mostTime, waited time.Duration
 	late             bool
+	turnEnds         time.Duration // when it is late too, if others wait for a turn. It may have begun before they came.
 	overdrawn        int
 	unwritten        int  // about the bytes of the rows that a stage holds back
 	starved          bool // of memory for more of them
@@ -158,11 +159,11 @@ func (p *pager) await(read func()) {
 	})
 }
 
-// pause lets other work run, and notes how much the page has had. Time in which it waits for the processor never ends a page: on a
+// pause lets other work run, and notes how much the page has had. Time in which it waits for the processor never ends a small page: on a
 // busy store every small query would then become a large one.
 func (p *pager) pause() error {
 	if p.mostTime == 0 {
-		p.mostTime = p.job.Ran() + p.waited + maxPageTime
+		p.mostTime, p.turnEnds = p.job.Ran()+p.waited+maxPageTime, p.rt.Elapsed()+roundTime
 	}
 	p.job.Yield()
 	// A row may stand for many that a tier has added up. The time counts only in part, since machines differ.
@@ -176,7 +177,7 @@ func (p *pager) pause() error {
 		p.req.work = max(p.req.work, min(int(p.work+int64(had/workTime)), p.askedWork))
 	}
 	p.pauseAt = p.work + pauseWork
-	p.late = p.req.large && p.job.Ran()+p.waited >= p.mostTime
+	p.late = p.req.large && (p.job.Ran()+p.waited >= p.mostTime || p.rt.Elapsed() >= p.turnEnds && p.crowded())
 	return p.stopped()
 }
 

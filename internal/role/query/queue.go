@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -93,6 +94,30 @@ type turns struct {
 	progress atomic.Int64
 	// inBucket counts those that wait for the cold store.
 	inBucket atomic.Int64
+
+	// work is what the pages have done lately, as of workAt. The queue's mutex guards both.
+	work   float64
+	workAt time.Duration
+}
+
+// workMemory is how soon a page's work counts for only a third.
+const workMemory = 2 * time.Second
+
+func (t *turns) noteWork(work int64, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.work, t.workAt = t.fadedWork(now)+float64(work), now
+}
+
+// workIn returns how much work the pages have lately done in some time.
+func (t *turns) workIn(span, now time.Duration) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return int(t.fadedWork(now) * float64(span) / float64(workMemory))
+}
+
+func (t *turns) fadedWork(now time.Duration) float64 {
+	return t.work * math.Exp(min(0, float64(t.workAt-now))/float64(workMemory))
 }
 
 func newTurns(n int) *turns {

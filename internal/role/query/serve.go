@@ -16,8 +16,8 @@ const (
 	// Work is counted in rows of points. A first page ends at smallWork, or at listWork if it may well finish a small answer for
 	// listed meters. Later ones end at largeWork.
 	smallWork, listWork, largeWork = 1 << 16, 1 << 18, 1 << 21
-	// While large pages wait for a turn, they share roundWork for each core.
-	roundWork = 1 << 23
+	// While large pages wait for a turn, they share the work that their store does for such pages in a roundTime. Each has leastWork.
+	roundTime, leastWork = 2 * time.Second, 1 << 13
 	// summaryWork is what a row of summaries costs.
 	summaryWork = 4
 	// maxPageTime counts from a large page's first row or milestone. A few cold rows of each meter can cost any amount of reading.
@@ -92,6 +92,7 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	c.turns.noteWork(g.work, c.rt.Elapsed())
 	g.coldBelow, g.retainedFrom, g.finalBelow, g.fields = src.ColdBelow(), src.RetainedFrom(), finalBelow, int64(len(src.Settings().Fields))
 	g.flags |= flag(req.ownStart && src.ExpiredEarly(), flagOwnStart)
 	g.flags |= flag(req.sel.Parts && max(req.sel.From, 0) < src.OlderBelow(), flagOlder)

@@ -244,14 +244,14 @@ func (c *Call) endTurn() {
 // crowded reports whether other pages wait for a turn like this call's.
 func (c *Call) crowded() bool { return c.turns.length() > 0 }
 
-// fairWork returns the most work that a large page may do. Pages shrink as their queue grows, so that each answer's next one comes
-// about as soon however many there are.
+// fairWork returns the most work that a large page may do. Pages shrink as their queue grows, and as other work takes the store's time,
+// so that each answer's next one comes about as soon however busy the store is.
 func (c *Call) fairWork() int {
 	waiting := c.turns.length()
 	if waiting == 0 {
 		return largeWork
 	}
-	return max(smallWork, min(largeWork/4, roundWork*c.scheduler.Cores()/waiting))
+	return max(leastWork, min(largeWork/4, c.turns.workIn(roundTime, c.rt.Elapsed())/waiting))
 }
 
 // Finish answers the call, and frees its place. If no attempt is waiting, the answer is kept for the next.

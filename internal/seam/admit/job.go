@@ -13,6 +13,8 @@ const (
 	briefWait = slice / 4
 	// longestSlice bounds the bill for one slice. A longer one has blocked, and its thread has done other work meanwhile.
 	longestSlice = 20 * slice
+	// A query's steps are short, and on a full store it often blocks, as on the lock of a window that is taking points.
+	longestQuerySlice = 3 * slice / 2
 	// quickTime is how long a small query's page runs as a Query. After that it is a LongQuery.
 	quickTime = 2 * slice
 	// pageCost is what a read is billed for receiving its request and sending its answer. For a short one those cost more than its
@@ -185,6 +187,9 @@ func (j *Job) startClock(now time.Duration) {
 func (j *Job) used(now time.Duration) time.Duration {
 	elapsed := now - j.since
 	if thread := j.scheduler.machine.Thread; thread != nil {
+		if j.queue.class.interactive() {
+			elapsed = min(elapsed, longestQuerySlice)
+		}
 		if id, used := thread(); id == j.thread {
 			return min(elapsed, used-j.threadUsed, longestSlice)
 		}

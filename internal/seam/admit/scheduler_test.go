@@ -389,6 +389,23 @@ func TestAReadThatDoesNotWaitKeepsItsSlice(t *testing.T) {
 	})
 }
 
+func TestAQueryThatBlocksIsNotBilledForWhatItsThreadDoesMeanwhile(t *testing.T) {
+	simulate(t, func(w *sim.World) {
+		for _, threads := range []int{1, 2} {
+			asked := 0
+			s := admit.NewScheduler(w, admit.Machine{Thread: func() (int, time.Duration) {
+				asked++
+				return asked % threads, w.Elapsed()
+			}})
+			j := s.BeginQuery(0)
+			w.Sleep(30 * time.Millisecond)
+			if j.End(); j.Ran() > 2*time.Millisecond {
+				t.Errorf("on %d threads it was billed %v", threads, j.Ran())
+			}
+		}
+	})
+}
+
 func TestAJobHasRunOnlyForItsOwnSlicesAndCharges(t *testing.T) {
 	onCore(t, 0, func(c *core) {
 		c.p.Go(func() {
