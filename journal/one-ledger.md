@@ -51,6 +51,8 @@ A job sees only its own process. Where several nodes share cores, the jobs of on
 The manual's page lists ten mechanisms. These are gone from stores and from reads: the room and its idle reserve; the lent, quick and overdue shares; the refusal of small queries by their wait;
 the router's six pools for queries, with their headrooms; and the fixed sizes of a store's read-ahead, sums, caches and waiting writes.
 
+[A later entry](full-stores.md#what-remains-beside-the-ledger) brings this list up to date.
+
 | Still apart | Why |
 |---|---|
 | The poster's restraint | It judges the disk by delay. Nothing counts a disk's spare time |
