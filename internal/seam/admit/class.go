@@ -25,6 +25,14 @@ func (c Class) reads() bool { return c <= Scan }
 // interactive reports whether someone waits for each of the class's Jobs to end.
 func (c Class) interactive() bool { return c <= LongQuery }
 
+// mostOwed returns how far the class may fall behind live work. Short queries stay ahead of the classes that are owed all they may be.
+func (c Class) mostOwed() time.Duration {
+	if c == Query {
+		return mostOwed + headStart
+	}
+	return mostOwed
+}
+
 const (
 	// liveWeight is the weight of live work. No duty ever weighs more.
 	liveWeight = 100

@@ -149,8 +149,20 @@ func (s *Scheduler) leave(j *Job) {
 func (s *Scheduler) activate(q *queue, now time.Duration) {
 	if q.active++; q.active == 1 {
 		s.readLedger(now)
-		q.virtual = max(q.virtual, s.live-headStart)
+		q.virtual = max(q.virtual, s.startOf(q.class)-headStart)
 	}
+}
+
+// startOf returns the virtual time beside which a class that had nothing to do starts. After a burst of live work, other classes
+// may each be owed many slices, which a short query should not have to wait for.
+func (s *Scheduler) startOf(class Class) time.Duration {
+	start := s.live
+	for other := Query + 1; class == Query && other < Classes; other++ {
+		if q := &s.queues[other]; q.active > 0 {
+			start = min(start, max(q.virtual, s.live-mostOwed))
+		}
+	}
+	return start
 }
 
 // weight is that of a class, beside the other classes that have work. Duties are the cost of writes, so the weight that they gain by
@@ -216,7 +228,7 @@ func (s *Scheduler) awaitTurn(j *Job, now time.Duration, limit sched.Deadline) t
 	q := j.queue
 	for j.vacant = s.machine.StandBack == nil; limit.Left() > 0; now = s.rt.Elapsed() {
 		s.readLedger(now)
-		q.virtual = max(q.virtual, s.live-mostOwed)
+		q.virtual = max(q.virtual, s.live-q.class.mostOwed())
 		switch first := s.first(); {
 		case first != j:
 			s.wakeFirst(now)

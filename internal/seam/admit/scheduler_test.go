@@ -314,6 +314,26 @@ func TestOverdueDutiesTakeFromWritesAndNotFromLists(t *testing.T) {
 	})
 }
 
+func TestAShortQueryDoesNotWaitForWhatOthersAreOwedAfterABurstOfLiveWork(t *testing.T) {
+	onCore(t, 0, func(c *core) {
+		c.flood(admit.LongQuery, 0)
+		c.flood(admit.Upkeep, -time.Minute)
+		for range 10 {
+			c.w.Sleep(time.Second)
+			c.p.Go(func() { c.p.Charge(100 * time.Millisecond) })
+			c.w.Sleep(110 * time.Millisecond)
+			asked := c.w.Elapsed()
+			c.p.Go(func() {
+				j := c.BeginQuery(0)
+				if j.End(); c.w.Elapsed()-asked > 5*time.Millisecond {
+					t.Errorf("a query waited %v", c.w.Elapsed()-asked)
+				}
+			})
+		}
+		c.w.Sleep(time.Second)
+	})
+}
+
 func TestAQueryThatRunsOnStillPassesLists(t *testing.T) {
 	onCore(t, 0.5, func(c *core) {
 		for range 64 {
