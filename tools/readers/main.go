@@ -33,6 +33,7 @@ var (
 	rate     = flag.Int("rate", 100, "queries a second for one meter, of which half reach into cold time")
 	lists    = flag.Int("lists", 64, "clients that ask for the sums of 500 scattered meters, one query after another")
 	streams  = flag.Int("streams", 16, "clients that stream regions")
+	oldest   = flag.Int("oldest", 0, "clients that all ask at the start for a region's oldest 10 s by meter, and wait for the whole answer")
 )
 
 const (
@@ -112,12 +113,12 @@ func count(path string, meters []string, from time.Time) error {
 }
 
 // stream reads a region until the context ends, and returns its longest silence.
-func (t *tally) stream(ctx context.Context, sums bool) (silence time.Duration, _ error) {
+func (t *tally) stream(ctx context.Context, sums bool, to time.Time) (silence time.Duration, _ error) {
 	path, form, last := "/v1/readings", url.Values{"prefix": {pick(strings.Split(*regions, ","))}}, time.Now()
 	if sums {
 		path, form["by"], form["step"] = "/v1/aggregate", []string{"meter"}, []string{"10s"}
 	}
-	response, err := get(ctx, path, form, time.Unix(*first, 0), last.Truncate(10*time.Second))
+	response, err := get(ctx, path, form, time.Unix(*first, 0), to.Truncate(10*time.Second))
 	if err != nil {
 		return time.Since(last), err
 	}
@@ -168,7 +169,7 @@ func main() {
 	for i := range *streams {
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				silence, err := t.stream(ctx, i%2 == 1)
+				silence, err := t.stream(ctx, i%2 == 1, time.Now())
 				if ctx.Err() != nil {
 					err = nil
 				} else if err != nil {
@@ -176,6 +177,13 @@ func main() {
 				}
 				t.note("stream's gaps", silence, err)
 			}
+		})
+	}
+	for range *oldest {
+		clients.Go(func() {
+			began := time.Now()
+			_, err := t.stream(context.Background(), true, begin.Add(10*time.Second))
+			t.note("oldest sums", time.Since(began), err)
 		})
 	}
 	for ticks := time.Tick(2 * time.Second / time.Duration(*rate)); ctx.Err() == nil; <-ticks {
