@@ -10,6 +10,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | Where does the main job's time go at full size, on separate machines? |
 | [robbed-routers](robbed-routers.md) | What should a node do whose host takes much of its time? |
+| [full-stores](full-stores.md) | Why did reads starve and writes stall on full one-core stores? |
 | [stragglers](stragglers.md) | What does a call wait for when it misses its phase of the beat? |
 | [relays](relays.md) | How do 60 routers call every leader without filling its core with messages? |
 

@@ -39,7 +39,10 @@ Large answers still do not pay for their bytes. At 6 ms a megabyte they would sl
 
 **Live work also waited for the scheduler's own mutex,** up to 48 ms, to read its spare time. A job had lost the core while it held that. The figures are now published.
 
-RESULTS
+## A query behind what others were owed
+
+Beside lists and streams, a hot query still waited 150 ms at the 99th percentile, nearly all of it for its first slice. After a burst of live work each busy class is owed up to 100 ms, and a query started only 10 ms behind live work, so all of them went first.
+Giving lists more weight had made that worse, from 74 ms. A short query now starts ahead of whichever class is furthest behind. That alone took `tools/readers/run.py` from 150 to 32 ms hot, and from 349 to 83 across tiers, in one run each.
 
 ## What did not help
 
@@ -56,7 +59,7 @@ RESULTS
 Two thirds of the small queries' time goes to 700 reads of the bucket a second, in a dozen unmerged windows. It needs those reads, or going cold, to cost half as much.
 
 Large pages are now sized by the work that their store has really been doing, and not by its cores, and end after 2 s if others wait. But a stream's first page needs a tile of every window, whatever its size.
-Short lists pass long ones, so once lists ask for more than their share, those of 500 meters wait longest. LISTS
+Short lists pass long ones, so once lists ask for more than their share, those of 500 meters wait longest. Their longest wait was 31 s, and 59 s before these changes, in one run each.
 
 ## What remains beside the ledger
 
