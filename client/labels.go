@@ -53,7 +53,8 @@ type LabelPage struct {
 	Version uint64   `json:"version"`
 }
 
-// Labels yields the rows of the query's Meters or Prefix, in one page or more. It fails if an import comes between two pages.
+// Labels yields the rows of the query's Meters or Prefix, in one page or more. The query's Labels leave out the meters that never have
+// them. It fails if an import comes between two pages.
 func (c *Client) Labels(ctx context.Context, q Query) iter.Seq2[LabelPage, error] {
 	return func(yield func(LabelPage, error) bool) {
 		for page, err := range tablePages[LabelRow](ctx, c, "labels", q) {
@@ -75,7 +76,7 @@ type tablePage[Row any] struct {
 func tablePages[Row any](ctx context.Context, c *Client, table string, q Query) iter.Seq2[tablePage[Row], error] {
 	return func(yield func(tablePage[Row], error) bool) {
 		var version uint64
-		for values := (Query{Meters: q.Meters, Prefix: q.Prefix, Start: q.Start, End: q.End}).Values(); ; {
+		for values := (Query{Meters: q.Meters, Prefix: q.Prefix, Start: q.Start, End: q.End, Labels: q.Labels}).Values(); ; {
 			var page tablePage[Row]
 			err := c.Call(ctx, http.MethodGet, "/v1/"+table+"?"+values.Encode(), nil, &page)
 			if err == nil && values.Has("after") && page.Version != version {

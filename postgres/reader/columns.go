@@ -54,7 +54,7 @@ func tablesOf(schema client.Schema) map[string][]titled {
 		"summaries": slices.Concat(summaries, labels),
 		"energy":    slices.Concat(energy, labels),
 		"latest":    slices.Concat(plain(holdsMeter, holdsTime, holdsIsSummary), values, labels),
-		"labels":    slices.Concat(plain(holdsMeter, holdsValidFrom, holdsValidTo), named(holdsLabel, "_interval", "_rate"), labels),
+		"labels":    slices.Concat(plain(holdsMeter, holdsValidFrom, holdsValidTo), named(holdsLabel, facts...), labels),
 	}
 }
 

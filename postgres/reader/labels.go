@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,12 +11,20 @@ import (
 // metersInURL is how many ids fit in the URL of a listing, behind common proxies too.
 const metersInURL = 16
 
+// facts are dated like labels, and only the table labels has them.
+var facts = []string{"_interval", "_rate"}
+
 // labels has a row for each stretch in which a meter has the same labels and facts, and has any.
 func (s *scan) labels(chosen choice) error {
 	asked := chosen
 	if len(chosen.meters) > 64*metersInURL { // One long listing is then quicker.
 		asked.meters, asked.start, asked.end = nil, chosen.meters[0], chosen.meters[len(chosen.meters)-1]+"\x00"
 	}
+	// The cluster leaves out the meters that never pass these. It does not choose by facts.
+	asked.labels = maps.Clone(chosen.labels)
+	maps.DeleteFunc(asked.labels, func(name string, values []string) bool {
+		return slices.Contains(facts, name) || len(values) > metersInURL
+	})
 	for q := range asked.queries(metersInURL) {
 		for page, err := range s.api.Labels(s.ctx, q) {
 			if err != nil {

@@ -80,6 +80,13 @@ func TestAQueryEndsOnTheClusterWhenItDoesInPostgreSQL(t *testing.T) {
 	w.exec("CLOSE c")
 	w.awaitQueries(0)
 
+	// A router that hangs holds up no cancel.
+	w.cluster.Process("r1").Pause()
+	w.expectError("SAVEPOINT s; SET LOCAL statement_timeout = 100; SELECT count(*) FROM readings", "statement timeout")
+	w.cluster.Process("r1").Resume()
+	w.exec("ROLLBACK TO s")
+	w.awaitQueries(0)
+
 	// The reader's death fails its scans, and costs nothing else.
 	w.exec("DECLARE c CURSOR FOR SELECT * FROM readings; FETCH c")
 	w.must(syscall.Kill(w.reader(), syscall.SIGKILL))

@@ -225,6 +225,8 @@ func TestOddNamesStayText(t *testing.T) {
 	w.expect(fmt.Sprintf(`SELECT %s, %s_2, %s FROM latest WHERE load_2 = '\''' AND meter = %s`, long, long[:61], longLabel[:62], quote(meter)), "5|6|é")
 	w.expect(fmt.Sprintf("SELECT %s_max, %s_m_2 FROM summaries", long[:59], long[:59]), "5|6")
 	w.expect(`SELECT value, "it's (x) $$ %I" FROM labels`, "{}|$$")
+	w.label(client.LabelOptions{}, []string{"meter", "_interval"}, []string{"other", "30m"})
+	w.expect("SELECT meter, _rate FROM labels WHERE _interval = '30m' AND value IS NULL", "other|NULL")
 	// A new import has the same columns as the refreshed one.
 	w.exec("CREATE SCHEMA again; IMPORT FOREIGN SCHEMA wattshed LIMIT TO (readings) FROM SERVER wattshed INTO again")
 	w.expect("TABLE again.readings", w.exec("TABLE readings"))

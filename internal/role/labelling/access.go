@@ -20,11 +20,19 @@ func ErrNoLabel(name string) error {
 var errImported = rpc.Errorf(rpc.Unavailable, "labels or exchanges were imported during the listing; ask again")
 
 // ListOwn is List for a reader with some Access, whose prefix the selector must be within. Where a meter's own time ends, it has a
-// row with no values.
-func ListOwn(caller Caller, access plan.Access, sel point.Selector, limit int) (Listing, error) {
-	listing, err := ask(caller, question{Keys: keysOf(sel), Limit: limit, Own: access.Labels}, listTimeout)
-	if err != nil || !access.ByLabels() {
+// row with no values. It leaves out the meters that never have the chosen labels during their own time.
+func ListOwn(caller Caller, access plan.Access, sel point.Selector, limit int, chosen ...plan.Test) (Listing, error) {
+	listing, err := ask(caller, question{Keys: keysOf(sel), Limit: limit, Own: slices.Concat(access.Labels, chosen)}, listTimeout)
+	if err != nil {
 		return listing, err
+	}
+	for _, test := range chosen {
+		if labels.Index(listing.Names, test.Label) < 0 {
+			return Listing{}, rpc.Errorf(rpc.Invalid, "there is no label %.70q; the labels are %q", test.Label, listing.Names)
+		}
+	}
+	if !access.ByLabels() {
+		return listing, nil
 	}
 	for _, test := range access.Labels {
 		if labels.Index(listing.Names, test.Label) < 0 {
@@ -50,7 +58,13 @@ func matchOf(own []plan.Test, names []string) (match labels.Match, possible bool
 		if place < 0 {
 			return match, false
 		}
-		match[place] = slices.Sorted(slices.Values(test.Texts))
+		values := slices.Sorted(slices.Values(test.Texts))
+		if earlier := match[place]; earlier != nil {
+			if values = slices.DeleteFunc(values, func(v string) bool { return !slices.Contains(earlier, v) }); len(values) == 0 {
+				return match, false
+			}
+		}
+		match[place] = values
 	}
 	return match, true
 }

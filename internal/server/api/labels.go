@@ -88,7 +88,11 @@ func listLabels(agent *member.Agent, f *readForm) (any, error) {
 	if f.err != nil {
 		return nil, f.err
 	}
-	listing, err := labelling.ListOwn(agent, query.AccessOf(f.ctx), sel, limit)
+	chosen := f.chosenLabels()
+	if len(chosen) > 0 && agent.View().Format < cluster.FormatAccess { // An older leader would list every meter.
+		return nil, rpc.Errorf(rpc.Unavailable, "a listing by label needs cluster format %d; ask again once every node is upgraded", cluster.FormatAccess)
+	}
+	listing, err := labelling.ListOwn(agent, query.AccessOf(f.ctx), sel, limit, chosen...)
 	answer := struct {
 		Rows     []labelRow `json:"rows"`
 		Names    []string   `json:"names"`

@@ -201,8 +201,9 @@ paths:
   /v1/labels:
     get:
       summary: The labels of meters, with the times from which they hold
+      description: With `label`, all the rows of each meter that has those labels at any time
       x-scope: read
-      parameters: [*meter, *prefix, *start, *end, *limit, *after, *precision]
+      parameters: [*meter, *prefix, *label, *start, *end, *limit, *after, *precision]
       responses:
         "200":
           description: Rows in order of meter and time. If there is `next`, pass it as `after`

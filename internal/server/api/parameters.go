@@ -57,7 +57,7 @@ var formParameters = map[string]parameters{
 var urlParameters = map[string]parameters{
 	"GET /v1/schemes":    takes("from to last"),
 	"GET /v1/partitions": takes("from to meter"),
-	"GET /v1/labels":     takes("meter... prefix", ofIDs, ofPages),
+	"GET /v1/labels":     takes("meter... prefix label...", ofIDs, ofPages),
 	"POST /v1/labels":    takes("replace"),
 	"GET /v1/exchanges":  takes("meter... prefix", ofIDs, ofPages),
 	"POST /v1/exchanges": takes("replace"),
