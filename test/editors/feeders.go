@@ -33,6 +33,18 @@ func (c *Clients) Relabel(random *rand.Rand) {
 	c.note(func(h *History) { h.Labellings[index] = l })
 }
 
+// LastLabelling returns the last import that had succeeded before some time, or the zero one.
+func (c *Clients) LastLabelling(before int64) (last Labelling) {
+	c.note(func(h *History) {
+		for _, l := range h.Labellings {
+			if l.Done && l.End < before {
+				last = l
+			}
+		}
+	})
+	return last
+}
+
 // inForce returns the imports that a read may have met, which no later one is known to have replaced.
 func (c *checker) inForce(read Read) []Labelling {
 	possible := []Labelling{{Done: true}}

@@ -187,8 +187,15 @@ func (t *trial) readEdits(owedBefore time.Duration, cutOffs ...int64) {
 		span.To = max(span.From+t.ledger.bucket, min(span.To, end-end%t.ledger.bucket))
 	}
 	for _, call := range t.edits.calls {
+		q := editors.Question{Call: call, Span: span}
+		if call == editors.Own {
+			// A reader whose label has never been imported is rightly refused.
+			if q.Limit = t.edits.LastLabelling(timestampOf(owedBefore)); !q.Limit.Done {
+				continue
+			}
+		}
 		t.await("reading the edited meters", recoveryLimit, func() error {
-			_, err := t.edits.Ask(editors.Question{Call: call, Span: span}, timestampOf(owedBefore))
+			_, err := t.edits.Ask(q, timestampOf(owedBefore))
 			return err
 		})
 	}
