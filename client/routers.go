@@ -38,9 +38,9 @@ const (
 	unreadyHeader = "Wattshed-Unready"
 	// groupsFullHeader is on a refusal for which the stores are to blame. Going to another router would only add new connections to the load.
 	groupsFullHeader = "Wattshed-Groups-Full"
-	// robbedHeader is on the answers of a router whose host takes much of its time. Such a spell lasts for about avoidFor.
-	robbedHeader = "Wattshed-Robbed"
-	avoidFor     = 15 * time.Second
+	// timeHeader says that a router is "robbed" of its time by its host, or is "busy". Such a spell lasts for about avoidFor.
+	timeHeader = "Wattshed-Time"
+	avoidFor   = 15 * time.Second
 )
 
 // A router is one of a Config's URLs.
@@ -79,6 +79,8 @@ type routers struct {
 	// home is where requests in order go whenever they can. If they did not return to it, a restart of each router in
 	// turn would herd them all onto the last.
 	home atomic.Int64
+	// crowdedUntil is when the routers may again have room for the requests of one that is robbed, in Unix nanoseconds.
+	crowdedUntil atomic.Int64
 	// lastWait is how long the last answer took to begin.
 	lastWait atomic.Int64
 }
@@ -126,7 +128,7 @@ func (r *routers) pick(tried *tour) *router {
 		case candidate.failed.Load():
 			r.recheck(candidate)
 			fallthrough
-		case candidate.isAvoided():
+		case r.avoids(candidate):
 			if !r.inOrder {
 				r.turn.Add(1) // or the next router would get this one's share too
 			}
@@ -142,18 +144,28 @@ func (r *routers) pick(tried *tour) *router {
 	return r.pick(tried)
 }
 
-func (to *router) isAvoided() bool { return time.Now().UnixNano() < to.avoidedUntil.Load() }
+func (r *routers) avoids(to *router) bool {
+	now := time.Now().UnixNano()
+	return now < to.avoidedUntil.Load() && now >= r.crowdedUntil.Load()
+}
 
-// avoid keeps requests off a robbed router for a while. It does so for only a third of the routers, since the rest must have room.
-func (r *routers) avoid(robbed *router) {
-	avoided := 0
-	for _, to := range r.list {
-		if to.isAvoided() {
-			avoided++
+// notePlight takes what a router has said of its time. Requests keep off one that is robbed, but only while the others have room
+// for them: none may be busy, and at most a third are avoided.
+func (r *routers) notePlight(from *router, plight string) {
+	until := time.Now().Add(avoidFor).UnixNano()
+	switch plight {
+	case "busy":
+		r.crowdedUntil.Store(until)
+	case "robbed":
+		avoided := 0
+		for _, to := range r.list {
+			if time.Now().UnixNano() < to.avoidedUntil.Load() {
+				avoided++
+			}
 		}
-	}
-	if avoided < (len(r.list)+1)/3 {
-		robbed.avoidedUntil.Store(time.Now().Add(avoidFor).UnixNano())
+		if avoided < (len(r.list)+1)/3 {
+			from.avoidedUntil.Store(until)
+		}
 	}
 }
 

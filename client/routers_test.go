@@ -79,7 +79,7 @@ func TestAWriteStaysUnlessItsRouterAloneIsSilent(t *testing.T) {
 type switchedRouter struct {
 	url                        string
 	stopping, unready, refuses atomic.Bool
-	robbed                     atomic.Bool
+	robbed, busy               atomic.Bool
 	writes, checks             atomic.Int64
 }
 
@@ -90,7 +90,9 @@ func newSwitchedRouter(t *testing.T) *switchedRouter {
 			w.Header().Set(stoppingHeader, "true")
 		}
 		if s.robbed.Load() {
-			w.Header().Set(robbedHeader, "true")
+			w.Header().Set(timeHeader, "robbed")
+		} else if s.busy.Load() {
+			w.Header().Set(timeHeader, "busy")
 		}
 		if s.unready.Load() {
 			w.Header().Set(unreadyHeader, "true")
@@ -123,7 +125,7 @@ func writeUntil(t *testing.T, c *Client, what string, done func() bool) {
 	}
 }
 
-func TestAClientAvoidsAThirdOfItsRoutersWhileTheyAreRobbed(t *testing.T) {
+func TestAClientAvoidsAThirdOfItsRoutersWhileTheyAreRobbedAndNoneIsBusy(t *testing.T) {
 	t.Parallel()
 	home, next, last := newSwitchedRouter(t), newSwitchedRouter(t), newSwitchedRouter(t)
 	c := mustNew(t, Config{URLs: []string{home.url, next.url, last.url}, InOrder: true})
@@ -140,6 +142,10 @@ func TestAClientAvoidsAThirdOfItsRoutersWhileTheyAreRobbed(t *testing.T) {
 	home.robbed.Store(false)
 	c.routers.list[0].avoidedUntil.Add(-int64(avoidFor))
 	writeTen(10, 0, 0)
+	home.robbed.Store(true)
+	next.robbed.Store(false)
+	next.busy.Store(true)
+	writeTen(9, 1, 0)
 }
 
 func TestAClientLeavesARouterThatStopsAndReturnsOnceItIsReady(t *testing.T) {

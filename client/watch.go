@@ -107,8 +107,8 @@ func (r *routers) do(to *router, req *http.Request, patience time.Duration) (*ht
 		return nil, r.blame(to, err)
 	}
 	to.reached.Store(true)
-	if resp.Header.Get(robbedHeader) != "" {
-		r.avoid(to)
+	if plight := resp.Header.Get(timeHeader); plight != "" {
+		r.notePlight(to, plight)
 	}
 	if (resp.StatusCode/100 == 2 || blamesGroups(resp)) && resp.Header.Get(stoppingHeader) == "" && resp.Header.Get(unreadyHeader) == "" {
 		to.readyAt.Store(time.Now().UnixNano())

@@ -34,3 +34,8 @@ One build switched the part on and off every 40 s by the wall clock, so both met
 
 These are single runs, and the windows of one design differ by more than the gain. A fourth, with scattered ids at 4 M points/s, was stopped before its report. It fell 6 to 8 s behind three times, each time while the stores' part was on.
 Each time a full or robbed leader's other members were robbed or full too, so no lead could have moved. That needs the autopilot.
+
+## Where the routers are nearly full
+
+In `next.plan` the routers were 56% busy on average before any fault. Clients avoided some that lost only 16 to 27% and were 70% idle. That loaded the others until their hosts throttled them, and after a cut the senders did not catch up.
+How much of that the avoiding caused was not measured. A router now says when it is over 65% busy, and a client that hears so avoids none for 15 s.

@@ -34,7 +34,7 @@ func (n *Node) measure(report *cluster.Report) {
 		report.Lines, report.Problems = (*router).Lines(), append(report.Problems, (*router).Problems()...)
 	}
 	report.Usage.Work = g.work.read(n.Agent.Scheduler, now)
-	g.robbery.note(report.Usage.Stolen)
+	g.robbery.note(report.Usage)
 	n.Agent.SetRobbed(n.IsRobbed())
 	if n.Host == nil {
 		return
@@ -52,16 +52,21 @@ func (n *Node) measure(report *cluster.Report) {
 // IsRobbed reports whether the node's host takes so much of its time that requests would do better elsewhere.
 func (n *Node) IsRobbed() bool { return n.gauges.robbery.on.Load() }
 
+// IsBusy reports whether the node has too little time to take the requests of one that is robbed.
+func (n *Node) IsBusy() bool { return n.gauges.robbery.busy.Load() }
+
 // robbery follows the time that a hypervisor takes. It takes that in stalls, which make requests late even on a node with time to spare.
 // A node that is merely full loses up to a fifth. See journal/robbed-routers.md.
 type robbery struct {
-	stolen float64 // a mean of the last few reports
-	on     atomic.Bool
+	stolen, cpu float64 // means of the last few reports
+	on, busy    atomic.Bool
 }
 
-func (r *robbery) note(stolen float64) {
-	const begins, ends = 0.25, 0.12
-	r.stolen += (stolen - r.stolen) / 2
+func (r *robbery) note(usage cluster.Usage) {
+	const begins, ends, busyFrom = 0.25, 0.12, 0.65
+	r.stolen += (usage.Stolen - r.stolen) / 2
+	r.cpu += (usage.CPU - r.cpu) / 2
+	r.busy.Store(r.cpu > busyFrom)
 	r.on.Store(r.stolen > begins || r.on.Load() && r.stolen > ends)
 }
 

@@ -102,7 +102,7 @@ func (d *door) announce(n *node.Node, server *front.Server, name string) {
 	for wasReady := false; d.stop.Err() == nil; time.Sleep(readyEvery) {
 		ready := n.Ready() == nil
 		server.SetReady(ready)
-		server.SetRobbed(n.IsRobbed())
+		server.SetPlight(n.IsRobbed(), n.IsBusy())
 		if ready && !wasReady {
 			for _, other := range n.Agent.View().Routers() {
 				if other.Name != name {

@@ -87,8 +87,8 @@ func (s *Server) appendHead(dst []byte, status int, ending bool) []byte {
 	if s.unready.Load() {
 		dst = append(dst, "\r\n"+UnreadyHeader+": true"...)
 	}
-	if s.robbed.Load() {
-		dst = append(dst, "\r\n"+RobbedHeader+": true"...)
+	if plight := s.plight(); plight != "" {
+		dst = append(append(dst, "\r\n"+TimeHeader+": "...), plight...)
 	}
 	if ending && s.stopping.Load() {
 		dst = append(dst, "\r\n"+StoppingHeader+": true"...)

@@ -23,8 +23,8 @@ const (
 	StoppingHeader = "Wattshed-Stopping"
 	// UnreadyHeader is on the answers of a node that fails /ready.
 	UnreadyHeader = "Wattshed-Unready"
-	// RobbedHeader is on the answers of a router whose host takes much of its time.
-	RobbedHeader = "Wattshed-Robbed"
+	// TimeHeader is on the answers of a router that is short of time. It says "robbed" if its host takes much of that, and otherwise "busy".
+	TimeHeader = "Wattshed-Time"
 	// GroupsFullHeader is on a refusal that any other router would give too.
 	GroupsFullHeader = "Wattshed-Groups-Full"
 )
@@ -55,8 +55,22 @@ func (s *Server) ends(c *conn, now time.Duration) bool {
 // SetReady tells the server whether its node is ready.
 func (s *Server) SetReady(ready bool) { s.unready.Store(!ready) }
 
-// SetRobbed tells the server whether its host takes much of its time.
-func (s *Server) SetRobbed(robbed bool) { s.robbed.Store(robbed) }
+// SetPlight tells the server whether its node is robbed, or busy.
+func (s *Server) SetPlight(robbed, busy bool) {
+	s.robbed.Store(robbed)
+	s.busy.Store(busy)
+}
+
+// plight returns the value of TimeHeader, or "".
+func (s *Server) plight() string {
+	switch {
+	case s.robbed.Load():
+		return "robbed"
+	case s.busy.Load():
+		return "busy"
+	}
+	return ""
+}
 
 // Redeal tells the server that another router has become ready. One that has had no write has nothing to give up.
 func (s *Server) Redeal() {

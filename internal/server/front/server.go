@@ -93,7 +93,8 @@ type Server struct {
 	accepts int // only the one goroutine that accepts uses it
 
 	stopping        atomic.Bool
-	unready, robbed atomic.Bool
+	unready         atomic.Bool
+	robbed, busy    atomic.Bool
 	lastWrite, news atomic.Int64 // in elapsed time, or 0
 }
 
@@ -189,8 +190,8 @@ func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.
 	if s.stopping.Load() {
 		w.Header().Set(StoppingHeader, "true")
 	}
-	if s.robbed.Load() {
-		w.Header().Set(RobbedHeader, "true")
+	if plight := s.plight(); plight != "" {
+		w.Header().Set(TimeHeader, plight)
 	}
 	if s.unready.Load() {
 		w.Header().Set(UnreadyHeader, "true")
