@@ -67,7 +67,7 @@ func (k *Keeper) confirm() {
 	k.agent.Await(sched.Forever, (*cluster.View).Formed)
 	for turn, deputyAnswers := 0, true; k.host.Mark().Boot != 1; turn++ {
 		horizon, err := k.askToConfirm(turn, &deputyAnswers)
-		if peers := k.peerList(k.agent.View()); err != nil && len(peers) > 0 && !k.agent.Overdue() {
+		if peers := k.peerList(k.agent.View()); err != nil && len(peers) > 0 && k.agent.Following() && !k.agent.Overdue() {
 			// The view comes through a peer, so some peer reaches control.
 			addr := k.agent.View().Node(peers[turn%len(peers)].Node).Addr
 			horizon, err = rpc.CallJSON[int64](k.agent.Endpoint, addr, rpc.KindConfirm, confirmTimeout, struct{}{})
@@ -84,16 +84,16 @@ func (k *Keeper) confirm() {
 }
 
 // askToConfirm asks control. After a stop of all nodes every store does, so most attempts go through the deputy, where one call serves many.
-// A deputy that is still starting refuses at once, and is asked again.
+// A deputy that is still starting refuses at once, and is asked again until control is overdue.
 func (k *Keeper) askToConfirm(turn int, deputyAnswers *bool) (horizon int64, err error) {
 	const ownEvery = 4
 	deputy, heard := k.agent.Deputy(), k.agent.Endpoint.AnsweredAt
 	answers := *deputyAnswers || heard(deputy) > 0 && k.agent.Runtime.Elapsed()-heard(deputy) < 2*confirmTimeout
-	if deputy == "" || !answers || turn%ownEvery == ownEvery-1 {
+	if deputy == "" || !answers || turn%ownEvery == ownEvery-1 && (k.agent.Overdue() || k.agent.Following()) {
 		return k.serveConfirm("", struct{}{})
 	}
 	horizon, err = rpc.CallJSON[int64](k.agent.Endpoint, deputy, rpc.KindConfirm, 2*confirmTimeout, struct{}{})
-	*deputyAnswers = rpc.Answered(err)
+	*deputyAnswers = rpc.Answered(err) || rpc.NoListener(err)
 	return horizon, err
 }
 
