@@ -217,7 +217,7 @@ func (c *copying) write(w *disk.SealedWriter, data []byte) error {
 	if wait, _ := c.ceiling.Book(rt.Elapsed(), timeFor(ChunkBytes, rule.ceiling), sched.Forever); wait > queueLimit {
 		sched.Sleep(rt, wait-queueLimit/2)
 	}
-	due := c.began + rule.grace + timeFor(c.written.Add(ChunkBytes), dueSpeed)
+	due := c.began + rule.grace + timeFor(c.written.Add(ChunkBytes), rule.due)
 	return c.Pace.write(w, data, c.terms.Priority, due-rt.Elapsed())
 }
 

@@ -17,20 +17,19 @@ const (
 	Urgent                   // a replica cannot serve without it, so its group may be short of a member
 )
 
-// priorityRules has the class of each Priority, and its highest speed in bytes a second. A copy takes the processor time that live writes
-// leave over. It is overdue once it is more than grace behind dueSpeed, and its class's share then grows.
+// priorityRules has the class of each Priority, and its speeds in bytes a second. A copy takes the processor time that live writes
+// leave over. It is overdue once it is more than grace behind its due speed, and its class's share then grows.
 var priorityRules = [...]struct {
-	class   admit.Class
-	ceiling float64
-	grace   time.Duration
+	class        admit.Class
+	due, ceiling float64
+	grace        time.Duration
 }{
-	Routine:  {admit.CatchUp, 128e6, 30 * time.Second},
-	Flushing: {admit.Flush, 128e6, 30 * time.Second},
-	Urgent:   {admit.CatchUp, 500e6, 0},
+	Routine:  {admit.CatchUp, 16e6, 128e6, 30 * time.Second},
+	Flushing: {admit.Flush, 16e6, 128e6, 30 * time.Second},
+	Urgent:   {admit.CatchUp, 34e6, 500e6, 0}, // Two senders that are full give that much.
 }
 
 const (
-	dueSpeed = 16e6
 	// longestHold bounds the wait of a chunk that is to be sent, so that its caller does not take the node for dead.
 	longestHold = time.Second
 	// mostOverdue bounds how late a copy counts as, since a slow source is no reason to take ever more of the processor.
