@@ -75,6 +75,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [promql-over-a-fleet](promql-over-a-fleet.md) | PromQL over more meters than its engine holds |
 | [records](records.md) | What a router sends a leader |
 | [repair-speed](repair-speed.md) | How fast a replica is copied |
+| [replay-after-a-stop](replay-after-a-stop.md) | What binds after a stop of all nodes? |
 | [rosters](rosters.md) | Finding the fleet's latest readings without reading the week |
 | [summaries](summaries.md) | A format of their own for summaries |
 | [thousand-processes](thousand-processes.md) | A thousand nodes on one machine, through a cut zone |

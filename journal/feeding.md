@@ -47,4 +47,4 @@ Three later real runs gave 0.82, 0.59 and 0.37 s, with survivors 68 to 76% busy 
 
 ## What it costs
 
-A store that is full sends copies at about 9 MB/s, or 17 for a repair, until they are overdue. The old floor was 20 to 60. A group that is not to be led by the returning store waits for its third copy for up to a minute longer.
+A store that is full sends copies at about 9 MB/s, or 17 for a repair, until they are overdue. The old floor was 20 to 60. A full store also took a repair at only 16 MB/s in all, which is now 34, as much as two full senders give. A group that is not to be led by the returning store waits for its third copy for up to a minute longer.

@@ -26,7 +26,7 @@ The followers' replays were jobs with a weight of 5, so I had ruled them out. Bu
 |---|--:|--:|--:|--:|
 | Before | 9 | 1.1 | 159, 333 | 151, 317 |
 | The first three changes | 6 | 2.7 | 166, 265 | 62, 274 |
-| With the window's fix and the routers' later changes, three runs | 6, 6, 6 | About 2.3 | 184, 274; 178, 271; 182, 253 | 187, 336; 68, 332; 142, 304 |
+| With the window's fix and the routers' later changes, three runs | 6, 6, 6 | 2.3, 2.5, 2.4 | 184, 274; 178, 271; 182, 253 | 187, 336; 68, 332; 142, 304 |
 
 The load is 1 million points a second, and the stores were 70 to 76% busy. The first two rows are single runs, and I did not time the three changes apart. Other work ran on the machine's other cores.
 

@@ -57,7 +57,7 @@ With all 936 groups and scattered ids, only the first 2 s could be simulated her
 in between. `-census.lump` bounds that at one real piece, which makes copies too cheap in all. The truth lies between, and only separate machines can say where. A narrow front does make each flush as many times larger as it is narrower.
 
 **Three times the load misses the gate.** The median leader stays just under the mark at which the front widens, and on such noisy hosts that already costs 300 ms. The next thing to try is a lower mark where time is stolen.
-Without the lump that run collapsed at the zone's return, to 2% of its load for the 10 s that were left. I did not trace that. Each piece of catch-up then holds a core for up to 0.3 s, as in the wait of 1,697 ms below.
+Without the lump that run collapsed at the zone's return, to 2% of its load for the 10 s that were left. That was [later traced](replay-after-a-stop.md#a-zones-return-at-three-times-the-load) to the model. Each piece of catch-up then holds a core for up to 0.3 s, as in the wait of 1,697 ms below.
 
 ## Sizing it
 
