@@ -44,6 +44,8 @@ Large answers still do not pay for their bytes. At 6 ms a megabyte they would sl
 Beside lists and streams, a hot query still waited 150 ms at the 99th percentile, nearly all of it for its first slice. After a burst of live work each busy class is owed up to 100 ms, and a query started only 10 ms behind live work, so all of them went first.
 Giving lists more weight had made that worse, from 74 ms. A short query now starts ahead of whichever class is furthest behind. That alone took `tools/readers/run.py` from 150 to 32 ms hot, and from 349 to 83 across tiers, in one run each.
 
+One meter's reads of the cold store also waited for a connection, in order of arrival behind all those of the lists. Scans now share the 256 connections fairly. Beside 16 lists, a dozen reads take at most 4 round trips in a test, where they took 12. That was not timed on a distant bucket.
+
 ## What did not help
 
 | Idea | Outcome |

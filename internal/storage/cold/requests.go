@@ -2,14 +2,20 @@ package cold
 
 import (
 	"cmp"
+	"strconv"
 	"sync"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // requestsAtOnce is about how many requests one core can make while the first waits for 20 ms. It is less than a process's connections
 // to the bucket, so bulk scans, which share one queue, leave some to small queries and uploads.
 const requestsAtOnce = 192
+
+// connections is how many a process has to the bucket. The client serves further requests in order of arrival, so one meter's would wait
+// behind thousands of some lists'. Scans therefore share them fairly, and any one leaves a quarter.
+const connections = 256
 
 // weightBytes is how much of a bulk read counts as one request, for each core. Bytes that are on their way hold up small queries
 // in the bucket, on the link and on the store's processor. This allows about what one core can take in while it waits.
@@ -23,13 +29,19 @@ func weightOf(bytes int64, cores int) int {
 // requestQueue makes batches of reads in the background, in order. It begins one while those that are running weigh less than
 // requestsAtOnce. It is safe for concurrent use.
 type requestQueue struct {
-	rt sched.Runtime
+	rt          sched.Runtime
+	connections *admit.Budget
+	owner       admit.Owner
 
 	mu      sync.Mutex
 	batches []*requestBatch // those with reads that have not begun
 	running int             // the weight of those that have begun and not ended
-	// awaiting is set while a read waits for processor time. Meanwhile no other begins, so tasks are started only as fast as they can run.
+	// awaiting is set while a read waits for processor time or a connection. Meanwhile no other begins, so tasks are started only as fast as they can run.
 	awaiting bool
+}
+
+func (t *Tier) newRequestQueue() *requestQueue {
+	return &requestQueue{rt: t.Runtime, connections: t.connections, owner: admit.Owner(strconv.FormatInt(t.queues.Add(1), 10))}
 }
 
 type requestBatch struct {
@@ -79,11 +91,13 @@ func (q *requestQueue) hire() {
 func (q *requestQueue) work(b *requestBatch, i int) {
 	for b != nil {
 		b.awaitTurn()
+		q.connections.Take(q.owner, 1, sched.Forever)
 		q.mu.Lock()
 		q.awaiting = false
 		q.mu.Unlock()
 		q.hire()
 		err := b.read(i)
+		q.connections.Give(q.owner, 1)
 		q.mu.Lock()
 		if b.err, b.due, q.running = cmp.Or(b.err, err), b.due-1, q.running-b.weight; b.due == 0 {
 			b.done.Notify()

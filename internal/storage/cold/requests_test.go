@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -38,4 +39,31 @@ func TestBulkScansHaveFewBytesOnTheirWay(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneMetersReadsWaitForNoConnectionBehindThoseOfLists(t *testing.T) {
+	const roundTrip, windows = 50 * time.Millisecond, 12
+	synctest.Test(t, func(t *testing.T) {
+		tier, client := NewTier(unpooled{}, nil, 1<<20), make(chan struct{}, connections)
+		start := func(reads int) (wait func() error) {
+			return tier.readAheadOf(point.Selector{}).Start(reads, 0, func(int) error {
+				client <- struct{}{}
+				time.Sleep(roundTrip)
+				<-client
+				return nil
+			})
+		}
+		var lists []func() error
+		for range 16 {
+			lists = append(lists, start(2*connections))
+		}
+		time.Sleep(3 * roundTrip / 2)
+		began := time.Now()
+		if err := start(windows)(); err != nil || time.Since(began) > 4*roundTrip {
+			t.Errorf("they took %v: %v", time.Since(began), err)
+		}
+		if err := sched.Together(unpooled{}, lists...); err != nil || time.Since(began) > 36*roundTrip {
+			t.Errorf("the lists took %v, where the connections allow 32 round trips: %v", time.Since(began), err)
+		}
+	})
 }

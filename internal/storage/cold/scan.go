@@ -68,7 +68,7 @@ func (t *Tier) storedRaw(c *catalog.Catalog, sel point.Selector) point.Cursor[po
 func (t *Tier) readAheadOf(sel point.Selector) summary.ReadAhead {
 	queue, w := t.bulk, waiter{wait: sel.Wait}
 	if !sel.Bulk {
-		queue = &requestQueue{rt: t.Runtime}
+		queue = t.newRequestQueue()
 	}
 	start := func(reads int, bytes int64, read func(int) error) func() error {
 		weight := 1

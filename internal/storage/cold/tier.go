@@ -39,6 +39,9 @@ type Tier struct {
 	readers *block.LRU[string, any] // a *block.Reader or a *summary.File for each file name
 	uploads *sched.Semaphore
 	bulk    *requestQueue
+	// connections is shared by all the queues of reads, of which there have been so many.
+	connections *admit.Budget
+	queues      atomic.Int64
 
 	// Former, if set, returns the URL that the bucket has moved from, or "".
 	Former func() string
@@ -67,13 +70,15 @@ type Tier struct {
 
 // NewTier returns a Tier whose caches of indexes hold about cacheBytes at most.
 func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
-	return &Tier{
+	t := &Tier{
 		Store: objstore.New(rt, b), uploads: sched.NewSemaphore(rt, uploadsAtOnce),
 		pages: block.NewCache(cacheBytes / 4), lists: summary.NewCache(cacheBytes / 4),
 		readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows, minBesideRows: minBesideRows,
-		bulk: &requestQueue{rt: rt}, started: rt.Elapsed(), writers: map[uint64]bool{},
+		connections: admit.NewBudget(rt, "connections", connections), started: rt.Elapsed(), writers: map[uint64]bool{},
 		suspected: map[string]bool{},
 	}
+	t.bulk = t.newRequestQueue()
+	return t
 }
 
 // CacheWithin has the caches of indexes take a share of a Budget in place of their own size. It must be called before any read.
