@@ -152,7 +152,7 @@ func (s priority) mostCalls() int {
 // a hanging cold store gets rpc.Failed instead. The caller must hold the mutex.
 func (s *Server) refusal(c class) error {
 	switch oldest := slices.IndexFunc(s.calls, func(call *Call) bool { return call.envelope.class == c && !call.done }); {
-	case c.needsBucket() && oldest >= 0 && s.calls[oldest].stillTicks >= stuckTicks/2:
+	case c.needsBucket() && oldest >= 0 && s.calls[oldest].stillTicks >= hungTicks:
 		return errColdHangs
 	case !c.cold:
 		return errFull

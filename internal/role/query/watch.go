@@ -19,6 +19,8 @@ const (
 	orphanTicks = 16
 	// A call fails after stuckTicks without progress.
 	stuckTicks = int(pageTimeout / tick)
+	// The cold store counts as hanging once it has answered none of a full class of calls for hungTicks.
+	hungTicks = stuckTicks / 2
 )
 
 var (
@@ -75,13 +77,18 @@ func (c *Call) review(now time.Duration) (replies []func([]byte, error), page []
 	if progress != c.seen || c.awaitedSlices.Load() > 0 {
 		c.seen, c.stillTicks = progress, 0
 	}
+	mostTicks := stuckTicks
+	if c.queued.Load() && !c.envelope.readsMany() && c.turns.inBucket.Load() > 0 {
+		// Hundreds of small reads stand still ahead of it, so it need not wait as long to know.
+		mostTicks, stuck = hungTicks, errColdHangs
+	}
 	switch {
 	case len(c.replies) == 0 && c.quietTicks >= orphanTicks:
 		c.forget(c)
 		return nil, nil, nil
-	case len(c.replies) == 0 || now+tick-c.askedAt <= c.holdTime() && c.stillTicks < stuckTicks:
+	case len(c.replies) == 0 || now+tick-c.askedAt <= c.holdTime() && c.stillTicks < mostTicks:
 		return nil, nil, nil
-	case c.stillTicks >= stuckTicks:
+	case c.stillTicks >= mostTicks:
 		c.forget(c)
 		err = stuck
 	default:
