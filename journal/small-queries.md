@@ -2,7 +2,7 @@
 
 ## The problem
 
-The goal was to halve a small query's processor time. After [one attempt](block-costs.md) it was no lower. **It still is not.** This entry says where the time goes, and what each remedy gave.
+The goal was to halve a small query's processor time. After [one attempt](block-costs.md) it was no lower. A second did no better, and [a third](#lists-read-each-page-twice) took off three tenths. This entry says where the time goes, and what each remedy gave.
 
 All figures are from a busy virtual machine, where alike runs differ by a third. So the programs that are compared ran at the same time on the same three cores, each with 30,000 meters,
 time running 30 times as fast, and the benchmark's mix of queries with its ranges scaled to match. A query's cost is the servers' time less that of a spell without queries.
@@ -55,3 +55,34 @@ I expected hand-overs between tasks to be most of the cost, since the scheduler'
 
 Two changes of design might each give a tenth, by the profile. A router could send its call through a follower, which adds its term and passes it to the leader. That saves one message and one wake-up, with no clock.
 And runs could be merged before they are sealed, which would halve the files and cost the writes a second pass.
+
+## Lists read each page twice
+
+In the life run of `tools/steady`, the one query in twenty that adds up 100 meters took half of the stores' time for queries. A meter is sought in about fifty runs, of which ten have it.
+Once any page had missed the page cache, a list tried the pages of its next 32 meters to start the device, and threw away those that were cached. So it read them, and tested every filter, twice.
+
+A list is now planned 16 meters at a time. `BenchmarkSmallQueries -meters 200000` gives the scans' µs for the bench's mix, in one run of each beside the unchanged program.
+
+| Change | Cached | Runs cached | Uncached |
+|---|--:|--:|--:|
+| Pages that were tried are kept, and a page lists only the wanted meter's pieces. The lists were scattered | 388 to 385 | 672 to 620 | 1,003 to 971 |
+| That, and pages of a run within 8 KiB share a read. The lists have every 500th meter, as the bench's do | 385 to 380 | 665 to 613 | 1,053 to 855 |
+| The same, and blocks join reads within 24 KiB. **Not kept** | 414 | 648 | 882 |
+
+With 30 scattered meters, where no reads are joined, the second row gains only 3 to 5%. A missed page of a block costs 13 µs however it is asked for.
+
+Then `tools/steady -only life -brief` ran alternately on `7760f976` and `a21808d1`, on four cores of an idle machine. Every audit was clean.
+
+| | Before | After |
+|---|---|---|
+| A query, ms of processor | 1.62, 1.97, 1.91 | **1.15, 1.49, 1.34** |
+| The total of 100 meters: p99, ms | 80, 2,328, 140 | 34, 132, 53 |
+| One meter's p99 | 22, 68, 32 | 15, 61, 26 |
+
+The second run before missed the gate for writes. I had expected a tenth, from the first table. That has each kind of file either all cached or not at all, and so hides much of the waste, which needs a mixture.
+**The goal of 0.8 ms is still missed.** The router takes 0.27, and a third of a cached scan is the kernel's copy and look-up of each page. Direct reads of blocks would save about 0.13, by the table above, and were again not built.
+
+## Messages
+
+On 100 machines a query made 2.5 calls to groups, and I suspected retries. With one generator it makes 1.16. Nine generators each have a ninth of the meters, so their lists span nine times as many partitions.
+A query makes one call to each group that it touches, and a busy leader's confirmation already rides on an entry. Nothing was left to cut.
