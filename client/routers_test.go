@@ -241,3 +241,11 @@ func TestAClientStaysWithARouterWhoseGroupsAreFull(t *testing.T) {
 	writeLine(t, c)
 	assertEqual(t, []int64{writes.Load(), other.writes.Load()}, []int64{7, 1})
 }
+
+func TestAQuestionForRoomDoesNotMakeTheNextWriteSeemLate(t *testing.T) {
+	t.Parallel()
+	c := mustNew(t, Config{URLs: []string{newSwitchedRouter(t).url}})
+	c.routers.lastWait.Store(int64(time.Hour))
+	assertEqual(t, c.askForRoom(t.Context(), c.routers.list[0], largeBody, time.Now()), nil)
+	assertEqual(t, time.Duration(c.routers.lastWait.Load()), time.Hour)
+}

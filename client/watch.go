@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -113,7 +114,10 @@ func (r *routers) do(to *router, req *http.Request, patience time.Duration) (*ht
 	if (resp.StatusCode/100 == 2 || blamesGroups(resp)) && resp.Header.Get(stoppingHeader) == "" && resp.Header.Get(unreadyHeader) == "" {
 		to.readyAt.Store(time.Now().UnixNano())
 	}
-	r.lastWait.Store(int64(time.Since(start)))
+	// A question for room is answered sooner than any write. If it counted, the write that follows would always seem late.
+	if !strings.HasSuffix(req.URL.Path, admitPath) {
+		r.lastWait.Store(int64(time.Since(start)))
+	}
 	resp.Body = watchedBody{resp.Body, w}
 	return resp, nil
 }

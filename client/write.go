@@ -27,6 +27,7 @@ const (
 	// take it. Bodies that are sent in vain can fill a router's link, and so keep it overloaded.
 	waryFor   = 10 * time.Second
 	largeBody = 32 << 10
+	admitPath = "/v1/admit"
 )
 
 // Reason says why a point was refused.
@@ -161,7 +162,7 @@ func (c *Client) post(ctx context.Context, to *router, body []byte, precision Pr
 func (c *Client) askForRoom(ctx context.Context, to *router, bytes int, start time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout/2)
 	defer cancel()
-	question := fmt.Sprintf("/v1/admit?bytes=%d&waited_ms=%d", bytes, time.Since(start).Milliseconds())
+	question := fmt.Sprintf("%s?bytes=%d&waited_ms=%d", admitPath, bytes, time.Since(start).Milliseconds())
 	err := c.confirm(ctx, to, request{method: http.MethodPost, path: question})
 	if answer, ok := errors.AsType[*Error](err); ok && len(answer.refused) > 0 || errors.Is(err, errSilent) {
 		return err
