@@ -47,7 +47,12 @@ func (l *leader) inRecordTurn(job func() error) error {
 	if l.recordHangs.Load() {
 		return errRecordHangs
 	}
-	return l.tryInRecordTurn(job)
+	return l.tryInRecordTurn(func() error {
+		if l.recordHangs.Load() { // The job before has just found that out.
+			return errRecordHangs
+		}
+		return job()
+	})
 }
 
 func (l *leader) tryInRecordTurn(job func() error) error {

@@ -48,7 +48,7 @@ func (s *Service) askStores(view *cluster.View, req cluster.RecordRequest) (clus
 	}
 	ended.Await(s.rt, sched.Forever, done)
 	if req.URL == view.Settings.ColdURL {
-		s.recordHangs.Store(page.Load() == nil && deadline.Left() <= 0)
+		s.recordHangs.Store(page.Load() == nil && deadline.Left() < recordTimeout-nextStorePause)
 	}
 	if answer := page.Load(); answer != nil {
 		return *answer, nil

@@ -38,7 +38,7 @@ type Service struct {
 	yieldedAt atomic.Int64
 	// recordStore counts through the stores, to the one that is asked first about the record of orders.
 	recordStore atomic.Int64
-	// recordHangs is set if the last request about the record was neither answered nor refused in time.
+	// recordHangs is set if the last request about the record has failed, and was slow to.
 	recordHangs atomic.Bool
 	// askedHalted is the elapsed time up to which some leader is known to have watched the halted stores, or 0.
 	askedHalted atomic.Int64

@@ -416,7 +416,7 @@ func TestAnAttemptAtASchemeThatArrivesAfterItsWithdrawalDoesNothing(test *testin
 }
 
 func TestAnImportBlamesTheColdStoreThatHoldsItUp(test *testing.T) {
-	for _, delay := range []time.Duration{time.Millisecond, time.Minute} {
+	for _, delay := range []time.Duration{time.Millisecond, time.Second, 3 * time.Second, time.Minute} {
 		play(test, controlApart(3), func(t *trial) {
 			router := t.with(cluster.Router)[0]
 			begin := func() error {
