@@ -26,8 +26,10 @@ type Edit struct {
 	// Restores is set for a replace that may undo the deletes up to that number.
 	Restores uint64 `json:"restores,omitempty"`
 	State    string `json:"state"` // running, purging, done or failed
-	// Reason says why it is still purging, or why it has failed.
+	// Reason is the one that was given for it, or else the same as Detail.
 	Reason string `json:"reason,omitempty"`
+	// Detail says why it is still purging, or why it has failed.
+	Detail string `json:"detail,omitempty"`
 	// KeptObjects names up to 1,000 objects of the cold store that hold deletes up until they expire. Only the oldest purging delete has them.
 	KeptObjects []string `json:"kept_objects,omitempty"`
 }
@@ -39,6 +41,8 @@ type Deletion struct {
 	Meters    []string  `json:"meters"`
 	From      time.Time `json:"from,omitzero"`
 	To        time.Time `json:"to,omitzero"`
+	// Reason goes on record, and may have up to 500 bytes.
+	Reason string `json:"reason,omitempty"`
 }
 
 // Delete erases points, and returns the edit's number once no answer shows them. Edits says when their values are purged.

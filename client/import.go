@@ -61,31 +61,41 @@ type RefusedSpan struct {
 // BeginImport puts an import on record, and returns its number. Its points may be of any retained age. If replace is set they also take
 // the place of stored values, and any unfinished replace ends. The same requestID gets the same edit, and an empty one a new edit.
 func (c *Client) BeginImport(ctx context.Context, requestID string, replace bool) (edit uint64, err error) {
-	if replace {
-		return c.BeginRestoring(ctx, requestID, 0)
-	}
-	return c.beginEdit(ctx, requestID, map[string]any{"kind": "import"})
+	return c.Begin(ctx, Importing{RequestID: requestID, Replace: replace})
 }
 
 // BeginRestoring begins a replace that may also store points in the time which deletes have erased, up to the edit of some number.
 // Any other edit's points are refused there.
 func (c *Client) BeginRestoring(ctx context.Context, requestID string, upTo uint64) (edit uint64, err error) {
-	request := map[string]any{"kind": "replace"}
-	if upTo > 0 {
-		request["restores"] = upTo
-	}
-	edit, err = c.beginEdit(ctx, requestID, request)
-	// A router that has yet to be upgraded lacks that key, and its cluster needs no consent.
-	if refusal, ok := errors.AsType[*Error](err); ok && upTo > 0 && strings.Contains(refusal.Message, `unknown field "restores"`) {
-		return c.BeginRestoring(ctx, requestID, 0)
-	}
-	return edit, err
+	return c.Begin(ctx, Importing{RequestID: requestID, Replace: true, Restores: upTo})
 }
 
-func (c *Client) beginEdit(ctx context.Context, requestID string, request map[string]any) (edit uint64, err error) {
-	request["request_id"] = cmp.Or(requestID, rand.Text())
+// Importing asks for an import or a replace. Its first fields are as for BeginImport and BeginRestoring.
+type Importing struct {
+	RequestID string `json:"request_id"`
+	Replace   bool   `json:"-"`
+	Restores  uint64 `json:"restores,omitempty"`
+	// Reason goes on record, and into the History of each reading that a replace changes. It may have up to 500 bytes.
+	Reason string `json:"reason,omitempty"`
+}
+
+// Begin puts an import or a replace on record, and returns its number.
+func (c *Client) Begin(ctx context.Context, i Importing) (edit uint64, err error) {
+	i.RequestID = cmp.Or(i.RequestID, rand.Text())
+	request := struct {
+		Kind string `json:"kind"`
+		Importing
+	}{"import", i}
+	if i.Replace {
+		request.Kind = "replace"
+	}
 	var answer struct{ Edit uint64 }
 	err = c.Call(ctx, http.MethodPost, "/v1/edits", request, &answer)
+	// A router that has yet to be upgraded lacks that key, and its cluster needs no consent.
+	if refusal, ok := errors.AsType[*Error](err); ok && i.Restores > 0 && strings.Contains(refusal.Message, `unknown field "restores"`) {
+		i.Restores = 0
+		return c.Begin(ctx, i)
+	}
 	return answer.Edit, err
 }
 

@@ -31,10 +31,11 @@ func newDeleteCommand() *cobra.Command {
 	flags.Var(new(singleValue), "to", parameterHelp["to"]+" (default and at most the present)")
 	flags.Var(new(singleValue), "tz", "time `zone` of dates, such as Europe/Berlin")
 	requestID := flags.String("request-id", "", "`id` under which a repeat of the command makes no second edit")
+	reason := flags.String("reason", "", "`text` that says why, for the record of edits")
 	yes := flags.Bool("yes", false, "erase without asking")
 	cobra.CheckErr(cmd.MarkFlagRequired("meter"))
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) (err error) {
-		d := client.Deletion{RequestID: *requestID, Meters: *meters}
+		d := client.Deletion{RequestID: *requestID, Meters: *meters, Reason: *reason}
 		if d.From, d.To, err = rangeOf(cmd); err != nil {
 			return usageError{err}
 		}
@@ -137,8 +138,11 @@ func describeEdits(out io.Writer, edits []client.Edit) {
 		if len(e.Meters) > 0 {
 			details = append(details, describeDeletion(client.Deletion{Meters: e.Meters, From: e.From, To: e.To}))
 		}
-		if e.Reason != "" {
-			details = append(details, e.Reason)
+		if e.Reason != e.Detail {
+			details = append(details, "reason "+strconv.Quote(e.Reason))
+		}
+		if e.Detail != "" {
+			details = append(details, e.Detail)
 		}
 		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%s\t%s\n", e.Number, e.Kind, formatInstant(e.Time), cmp.Or(e.Token, "-"), e.State, strings.Join(details, ": "))
 	}

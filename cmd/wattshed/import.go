@@ -30,6 +30,7 @@ type importRun struct {
 	*upload
 	replace, yes  bool
 	assumeRepeats bool
+	reason        string
 	paths         []string
 	settings      cluster.Settings
 	measurement   string // that of the rows, if the settings name none yet
@@ -57,6 +58,7 @@ func newImportCommand() *cobra.Command {
 	}
 	r, flags := &importRun{upload: newUpload(cmd), clashed: map[int]bool{}}, cmd.Flags()
 	flags.BoolVar(&r.replace, "replace", false, "let the files' values take the place of stored or erased ones")
+	flags.StringVar(&r.reason, "reason", "", "`text` that says why, for the record of edits and the history of each corrected reading")
 	flags.BoolVar(&r.yes, "yes", false, "with --replace, do not ask first, nor before restoring erased readings")
 	flags.BoolVar(&r.restoration.declined, "keep-erased", false, "with --replace, leave out the rows whose time a delete has erased")
 	flags.BoolVar(&r.assumeRepeats, "assume-repeats", false, "take rows for repeats where a bucket has their summary, but went cold before cluster format 4 and has no timestamps")
@@ -180,7 +182,7 @@ func (r *importRun) sendSpool(ctx context.Context) error {
 	defer patient.Close()
 	sender := bulkimport.Sender{
 		API: patient, Settings: &r.settings, Replace: r.replace, Parallel: r.batches.Parallel, BatchPoints: min(r.batches.BatchLines, importer.MaxPoints/2),
-		RestoreUpTo: r.restoration.consent, Measurement: r.measurement, AssumeRepeats: r.assumeRepeats,
+		RestoreUpTo: r.restoration.consent, Measurement: r.measurement, Reason: r.reason, AssumeRepeats: r.assumeRepeats,
 	}
 	stop := tellProgress(r.cmd, func() string {
 		sent, committed := sender.Progress()

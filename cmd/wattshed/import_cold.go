@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -26,6 +27,9 @@ func (e *earlyCold) lookUp(ctx context.Context, c *client.Client, settings *clus
 		ColdBefore time.Time `json:"cold_before"`
 	}
 	err := c.Call(ctx, http.MethodGet, "/v1/status", nil, &status)
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status == http.StatusForbidden {
+		err = c.Call(ctx, http.MethodGet, "/v1/status/cold", nil, &status)
+	}
 	if err == nil && !status.ColdBefore.IsZero() {
 		e.Span = point.Span{From: status.Time.Add(-settings.HotRetention).UnixNano(), To: status.ColdBefore.UnixNano()}
 	}

@@ -92,7 +92,16 @@ func newQueryCommand() *cobra.Command {
 	for _, q := range questions {
 		cmd.AddCommand(newQuestionCommand(q))
 	}
+	cmd.AddCommand(newHistoryCommand())
 	return cmd
+}
+
+// formatFor returns the format that the command line names, or else the one that the output's ending does.
+func formatFor(cmd *cobra.Command, format, output string) string {
+	if ending := strings.TrimPrefix(strings.ToLower(filepath.Ext(output)), "."); slices.Contains(queryFormats, ending) && !onCommandLine(cmd.Flag("format")) {
+		return ending
+	}
+	return cmp.Or(format, "table")
 }
 
 func newQuestionCommand(q question) *cobra.Command {
@@ -122,10 +131,7 @@ func newQuestionCommand(q question) *cobra.Command {
 	cmd.MarkFlagsOneRequired(choosers...)
 	cmd.MarkFlagsMutuallyExclusive("meter", "prefix")
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		if ending := strings.TrimPrefix(strings.ToLower(filepath.Ext(*output)), "."); slices.Contains(queryFormats, ending) && !onCommandLine(flags.Lookup("format")) {
-			*format = ending
-		}
-		*format = cmp.Or(*format, "table")
+		*format = formatFor(cmd, *format, *output)
 		if !slices.Contains(queryFormats, *format) {
 			return usagef("--format %q is not one of %s", *format, strings.Join(queryFormats, ", "))
 		}

@@ -3,6 +3,7 @@ package editors
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Verdict is the result of a check.
@@ -53,6 +54,9 @@ func (c *checker) checkOutcomes(change *Change) {
 }
 
 func (c *checker) isJust(change *Change, line Line, p *point) bool {
+	if !strings.HasPrefix(line.Meter, change.Prefix) {
+		return line.Outcome == Unknown || line.Outcome == "forbidden"
+	}
 	switch line.Outcome {
 	case Unknown:
 		return true

@@ -24,12 +24,17 @@ func (c *checker) checkReads() {
 			c.checkLabels(read)
 		case Own:
 			c.checkOwn(read)
+		case Corrections:
+			c.checkCorrections(read)
+		case OwnCorrections:
+			c.checkOwnCorrections(read)
 		case Energy:
 			c.checkEnergy(read)
 		case Listing:
 			c.checkListing(read)
 		case Remains:
 			c.checkRemains(read)
+			c.stepsOf(read)
 		default:
 			c.checkPoints(read)
 		}

@@ -23,6 +23,11 @@ type Cluster interface {
 	Follow(from int64) (Answer, []Notice, error)
 }
 
+// LimitedWriter is a Cluster that can also write by a token which is limited to a prefix.
+type LimitedWriter interface {
+	WriteLimited(prefix string, body []byte) (Reply, error)
+}
+
 // The errors after which the same call is of no use.
 var (
 	// ErrRefused is a request that the cluster will not take, or a position in the feed that has gone cold.
@@ -182,8 +187,14 @@ func (c *Clients) Report(random *rand.Rand) {
 			add(meter, c.stamp(c.bucketOf(t), c.slotOf(t)))
 		}
 	}
-	c.attempt(Change{Kind: Write, Lines: lines}, func(change *Change) {
-		if reply, err := c.cluster.Write(c.spell(lines)); err == nil {
+	write, prefix := c.cluster.Write, ""
+	if limited, can := c.cluster.(LimitedWriter); can && random.IntN(5) == 0 {
+		meter := pick(random, c.meters...)
+		prefix = meter[:1+random.IntN(len(meter))]
+		write = func(body []byte) (Reply, error) { return limited.WriteLimited(prefix, body) }
+	}
+	c.attempt(Change{Kind: Write, Lines: lines, Prefix: prefix}, func(change *Change) {
+		if reply, err := write(c.spell(lines)); err == nil {
 			judge(change.Lines, reply.Refused, Stored)
 		}
 	})

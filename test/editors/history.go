@@ -64,6 +64,8 @@ type Change struct {
 	// Edit is the cluster's number for it. Turn rises with each edit of a meter, and is 0 for a write.
 	Edit, Turn int
 	Lines      []Line `json:",omitempty"`
+	// Prefix is that to which the token of a write is limited.
+	Prefix string `json:",omitempty"`
 	// Hot means that the cluster staged none of the lines.
 	Hot bool `json:",omitzero"`
 	// Erased is the span of an erasure, and Done means that every group was said to hide it.
@@ -102,6 +104,9 @@ const (
 	ByLabel Call = "totals by label"
 	// Own is Readings by a reader that is limited to the value which some import gave the meters from its time on.
 	Own Call = "readings of a limited reader"
+	// Corrections asks what replaces have changed, and OwnCorrections does so as the reader of Own.
+	Corrections    Call = "history"
+	OwnCorrections Call = "history of a limited reader"
 	// Energy asks for each meter's energy in each bucket, with a hold of one bucket.
 	Energy Call = "energy"
 	// Listing asks which meters have points.
@@ -127,6 +132,7 @@ type Question struct {
 // Answer is a whole answer, with the range that it states. It may have rows of other clients' meters.
 type Answer struct {
 	Rows                   []Row
+	Revisions              []Revision `json:",omitempty"`
 	From, To, RetainedFrom int64
 	// LacksOutskirts is set if it says that readings around its range could not be read. Only then may a row of energy be marked.
 	LacksOutskirts bool `json:",omitempty"`
@@ -142,6 +148,16 @@ type Row struct {
 	Fields       [len(Fields)]Summary
 	Energy       float64 `json:",omitempty"`
 	Estimated    bool    `json:",omitempty"`
+}
+
+// Revision is what a replace did to a point or, if it has an End, to a bucket. A field that it leaves out is zero in both Old and New.
+type Revision struct {
+	Meter     string
+	Time, End int64
+	Edit      int
+	// Reason is the id of the edit's request, which a Cluster gives as the reason too.
+	Reason   string
+	Old, New [len(Fields)]Summary
 }
 
 // Summary describes the values of one field.

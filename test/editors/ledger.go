@@ -133,7 +133,7 @@ func (line Line) mayBeStored() bool { return line.Outcome == Stored || line.Outc
 
 func (l ledger) addLines(change *Change) {
 	for _, line := range change.Lines {
-		if !line.mayBeStored() {
+		if !line.mayBeStored() || !strings.HasPrefix(line.Meter, change.Prefix) {
 			continue
 		}
 		for field, digit := range line.Digits {

@@ -20,7 +20,7 @@ func (c *Clients) ReadSomething(random *rand.Rand, calls ...Call) {
 		q.Meters, q.Step = c.meters, pick[time.Duration](random, 1, 2, 12, 3600)*c.ColdBucket
 	case ByLabel:
 		q.Meters = c.meters
-	case Own:
+	case Own, OwnCorrections:
 		// The import before the last must show nothing once the last has returned.
 		c.note(func(h *History) {
 			if n := len(h.Labellings); n > 0 {

@@ -53,6 +53,8 @@ type Sender struct {
 	Measurement string
 	// RestoreUpTo is the number of the last delete that a replace may undo. The cluster refuses the points that later ones have erased.
 	RestoreUpTo uint64
+	// Reason goes on record with the edit.
+	Reason string
 	// BatchPoints bounds a request, and Parallel those in flight.
 	BatchPoints, Parallel int
 
@@ -175,15 +177,11 @@ func (s *Sender) begin(ctx context.Context, digest uint64, sample []string) erro
 	}
 	for _, e := range edits {
 		if !s.Replace && e.Kind == string(cluster.EditImport) && e.State == string(cluster.EditRunning) && strings.HasPrefix(e.RequestID, prefix) &&
-			!slices.Contains(s.foreign, e.Number) {
+			e.Reason == s.Reason && !slices.Contains(s.foreign, e.Number) {
 			id = e.RequestID
 		}
 	}
-	if s.Replace {
-		s.edit, err = s.API.BeginRestoring(ctx, id, s.RestoreUpTo)
-	} else {
-		s.edit, err = s.API.BeginImport(ctx, id, false)
-	}
+	s.edit, err = s.API.Begin(ctx, client.Importing{RequestID: id, Replace: s.Replace, Restores: s.RestoreUpTo, Reason: s.Reason})
 	if err != nil {
 		return err
 	}

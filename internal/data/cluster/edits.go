@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -43,6 +44,8 @@ type EditRequest struct {
 	// Restores is the number of the last delete whose time a replace may fill again. It counts from cluster format 4, and is lowered to
 	// the number of the edit before.
 	Restores uint64 `json:"restores,omitempty"`
+	// Motive is the reason that the asker gave.
+	Motive string `json:"motive,omitempty"`
 }
 
 // ConcernsErasure reports whether the edit is a delete, or may undo one. Only an admin may ask for that.
@@ -61,6 +64,8 @@ type Edit struct {
 	Ended int64 `json:"ended,omitempty"`
 	// Guarded is set for a replace that began from cluster format 4 on. An earlier one may undo any delete before it.
 	Guarded bool `json:"guarded,omitempty"`
+	// KeepsHistory is set for an import or a replace that began from FormatHistory on.
+	KeepsHistory bool `json:"keeps_history,omitempty"`
 	// Reason says why it has failed or, in a listing, why it is still purging.
 	Reason   string `json:"reason,omitempty"`
 	Revision uint64 `json:"revision"` // of the view in which the record last changed
@@ -124,6 +129,28 @@ func (e *Edits) Deletes(after uint64) iter.Seq[*Edit] {
 			}
 		}
 	}
+}
+
+// UnrecordedUntil returns a time below which lies all that replaces have changed without keeping the old values. It is 0 if none has.
+func (e *Edits) UnrecordedUntil() (until int64) {
+	unended := false // Some replace may still change points.
+	for i := range e.Records {
+		switch edit := &e.Records[i]; {
+		case edit.Kind == EditReplace:
+			if unended { // A replace ends the one before.
+				until = max(until, edit.Horizon)
+			}
+			if unended = !edit.KeepsHistory && edit.Ended == 0; !edit.KeepsHistory {
+				until = max(until, edit.Ended)
+			}
+		case edit.Kind == EditImport && !edit.KeepsHistory && e.OthersDropped > 0: // It stands for the records that are gone.
+			until = max(until, edit.Horizon, edit.Ended)
+		}
+	}
+	if unended {
+		return math.MaxInt64
+	}
+	return until
 }
 
 // With returns the record after some changes.

@@ -52,6 +52,8 @@ const (
 	FormatAccess Format = 5
 	// FormatRelays has the frames in which relays carry whole calls.
 	FormatRelays Format = 5
+	// FormatHistory has the reasons of edits, and keeps the values that replaces change.
+	FormatHistory Format = 5
 	// FormatLoad has a leader's load in its answers to writes.
 	FormatLoad Format = 5
 )

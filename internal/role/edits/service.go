@@ -43,6 +43,9 @@ func (s *Service) For(sender member.Sender) *Service { return &Service{s.agent, 
 // Begin records an edit, and returns its number. A delete returns once every group hides its points. If one fails after it was
 // recorded, its number comes with the error, and the groups that were not reached hide the points as soon as they serve again.
 func (s *Service) Begin(req cluster.EditRequest) (number uint64, err error) {
+	if req.Motive != "" && s.agent.View().Format < cluster.FormatHistory {
+		return 0, rpc.Errorf(rpc.Unavailable, "a reason needs cluster format %d; ask again once every node is upgraded", cluster.FormatHistory)
+	}
 	number, err = s.agent.As(s.token).For(s.sender).BeginEdit(req)
 	if err != nil || req.Kind != cluster.EditDelete {
 		return number, err

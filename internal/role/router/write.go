@@ -127,8 +127,14 @@ func (r *Router) Write(body []byte, unit time.Duration) Result {
 
 // WriteFrom is Write for a sender that the router may know.
 func (r *Router) WriteFrom(sender *Sender, body []byte, unit time.Duration) Result {
+	return r.Await(&Write{Lines: body, Unit: unit, Sender: sender})
+}
+
+// Await offers a write of plain lines that has a Sender and no Source, and waits for its result.
+func (r *Router) Await(w *Write) Result {
 	source := &caller{answered: r.rt.NewSignal()}
-	r.Offer(&Write{Lines: body, Unit: unit, Memory: int64(len(body)), Cost: int64(len(body)), Sender: sender, Source: source})
+	w.Memory, w.Cost, w.Source = int64(len(w.Lines)), int64(len(w.Lines)), source
+	r.Offer(w)
 	source.answered.Wait(sched.Forever)
 	return r.Confirm(source.result)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // The open window takes no point below the floor. The leader queues those, compares a batch of them at a time with a snapshot,
@@ -55,6 +56,8 @@ type lateCall struct {
 	resumed  bool // as in annex.Origin
 	// version is that of an import or a replace, whose points are also taken whatever their age.
 	version point.Version
+	// history has one change with the note of a replace that keeps history, or a salvaged change in the place of each point.
+	history []*trail.Change
 	// liveCredit is for its answer, unless it is 0. The router sends late points apart, and those calls get the poster's credit.
 	liveCredit int
 	queuedAt   time.Duration
@@ -128,7 +131,11 @@ func (m *machine) storeLate(points *batch.Points, version point.Version, resumed
 // storeEdited stores points of an import or a replace that belong to the group, and returns their outcomes. One whose time is cold, or
 // shut for that, is TooOld. Only a leader can.
 func (m *machine) storeEdited(points *batch.Points, edit *cluster.Edit) ([]point.Outcome, error) {
-	return m.storeAnyAge(points, &lateCall{version: edit.Version()})
+	c := &lateCall{version: edit.Version()}
+	if note := trail.NoteOf(edit); note.Edit != 0 {
+		c.history = []*trail.Change{{Note: note}}
+	}
+	return m.storeAnyAge(points, c)
 }
 
 // storeAnyAge fills a call with some points, offers it as late, and waits for its answer.
@@ -299,7 +306,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 	}
 	late.outcomes = slices.Grow(late.outcomes, late.points.Len())[:late.points.Len()]
 	posting, err := snap.CompareLate(annex.Batch{
-		Points: &late.points, Origins: late.origins, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead,
+		Points: &late.points, Origins: late.origins, History: late.history, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead,
 		LastAttempt: slices.ContainsFunc(calls, func(c *lateCall) bool { return c.attempts == postingAttempts-1 }),
 	})
 	late.excuseShut(snap.Catalog().Below)
@@ -337,6 +344,7 @@ type lateBatch struct {
 	points   batch.Points
 	scratch  sheet.Call
 	origins  []annex.Origin
+	history  []*trail.Change
 	outcomes []point.Outcome
 	// Each of the points has its place in its call's outcomes. So do those that have to wait, and are not compared.
 	places, waiting []*byte
@@ -350,6 +358,7 @@ func (b *lateBatch) reset(fields int) {
 	const valueBytes = 12 // about the most that one takes there
 	b.mostPoints = mostPostedBytes / (valueBytes * max(1, fields))
 	b.points.Reset(0)
+	b.history = nil
 	b.origins, b.outcomes, b.places, b.waiting = b.origins[:0], b.outcomes[:0], b.places[:0], b.waiting[:0]
 }
 
@@ -359,7 +368,12 @@ func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) {
 	all := &b.scratch
 	b.points.Widen(all.Width())
 	values := make([]point.Value, b.points.Fields)
-	for c.next = c.first; c.next < all.Len() && b.points.Len() < b.mostPoints; c.next++ {
+	origin := annex.Origin{Version: c.version, Salvaged: c.salvaged, Resumed: c.resumed}
+	earlier, mostPoints := len(b.history), b.mostPoints
+	if b.history = append(b.history, c.history...); len(b.history) > 0 {
+		mostPoints /= 3 // A change has each value twice more.
+	}
+	for c.next = c.first; c.next < all.Len() && b.points.Len() < mostPoints; c.next++ {
 		switch i := c.next; {
 		case c.outcomes[i] != byte(point.TooOld) || all.Times[i] < from && !outdated:
 		case waits || all.Times[i] < from:
@@ -367,7 +381,10 @@ func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) {
 		default:
 			all.Values(values, i)
 			b.points.Add(all.Partitions[i], all.Meter(i), all.Times[i], values)
-			b.places, b.origins = append(b.places, &c.outcomes[i]), append(b.origins, annex.Origin{Version: c.version, Salvaged: c.salvaged, Resumed: c.resumed})
+			if len(c.history) > 0 {
+				origin.History = int32(earlier + min(i, len(c.history)-1) + 1)
+			}
+			b.places, b.origins = append(b.places, &c.outcomes[i]), append(b.origins, origin)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // A leader keeps the cold points of an import on its own disk until their piece is committed. They need no sync and no copy: whatever
@@ -315,7 +316,7 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 		}
 	}
 	if edit := g.store.agent.View().Edits.Find(call.Edit); edit != nil {
-		work.Replace = edit.Version().Rank()
+		work.Replace, work.Note = edit.Version().Rank(), trail.NoteOf(edit)
 		if settings := m.Settings(); !settings.KeepRaw {
 			// The edit has the live time, and its postings have cluster time, which may lag.
 			clock := m.store.agent.View().Clock

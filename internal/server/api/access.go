@@ -15,9 +15,9 @@ import (
 
 // confinedPaths has those whose answers come only from plans, which the query.Reader confines, or that show nothing of any meter.
 var confinedPaths = strings.Fields(`
-	/v1/readings /v1/aggregate /v1/latest /v1/silent /v1/meters /v1/band /v1/top /v1/changes /v1/energy /v1/total /v1/breaks /v1/voltage
+	/v1/readings /v1/aggregate /v1/latest /v1/silent /v1/meters /v1/band /v1/top /v1/changes /v1/energy /v1/total /v1/breaks /v1/voltage /v1/history
 	/api/v1/query /api/v1/query_range /api/v1/series /api/v1/labels /api/v1/label/{name}/values /federate
-	/api/v1/metadata /api/v1/rules /api/v1/query_exemplars /v1/schema /v1/access /v1/fields /v1/admit /query /v1/ticket`)
+	/api/v1/metadata /api/v1/rules /api/v1/query_exemplars /v1/schema /v1/access /v1/fields /v1/admit /query /v1/status/cold /v1/ticket`)
 
 // heedingPaths has those, besides the paths of writes, whose handlers keep the limit themselves.
 var heedingPaths = strings.Fields(`/v1/labels /v1/exchanges /v1/edits /v1/edits/{edit}/prepare /v1/edits/{edit}/points /v1/edits/{edit}/commit`)

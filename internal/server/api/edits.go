@@ -22,6 +22,7 @@ type editBody struct {
 	From      *string          `json:"from"`
 	To        *string          `json:"to"`
 	Restores  uint64           `json:"restores"`
+	Reason    string           `json:"reason"`
 }
 
 // listedEdit is one edit in the answer of GET /v1/edits.
@@ -36,8 +37,10 @@ type listedEdit struct {
 	To        time.Time         `json:"to,omitzero"`
 	Restores  uint64            `json:"restores,omitempty"`
 	State     cluster.EditState `json:"state"`
-	Reason    string            `json:"reason,omitempty"`
-	Kept      []string          `json:"kept_objects,omitempty"`
+	// Reason is the one that was given. With none it repeats Detail, which says why the edit is purging or has failed.
+	Reason string   `json:"reason,omitempty"`
+	Detail string   `json:"detail,omitempty"`
+	Kept   []string `json:"kept_objects,omitempty"`
 }
 
 // EditRoutes begin and list imports, replaces and deletes, and list and settle disputes.
@@ -77,7 +80,7 @@ func EditRoutes(service *edits.Service) []Route {
 }
 
 func (b *editBody) request(token string) (cluster.EditRequest, error) {
-	request := cluster.EditRequest{RequestID: b.RequestID, Kind: b.Kind, Token: token, Meters: b.Meters, Restores: b.Restores}
+	request := cluster.EditRequest{RequestID: b.RequestID, Kind: b.Kind, Token: token, Meters: b.Meters, Restores: b.Restores, Motive: b.Reason}
 	if b.Kind == cluster.EditDelete {
 		request.To = math.MaxInt64
 	}
@@ -96,8 +99,8 @@ func (b *editBody) request(token string) (cluster.EditRequest, error) {
 func listEdit(e *cluster.Edit) listedEdit {
 	instant := func(t int64) time.Time { return time.Unix(0, t).UTC() }
 	listed := listedEdit{
-		Edit: e.Number, RequestID: e.RequestID, Kind: e.Kind, Time: instant(e.Time), Token: e.Token, State: e.State, Reason: e.Reason, Kept: e.Kept,
-		Restores: e.Restores,
+		Edit: e.Number, RequestID: e.RequestID, Kind: e.Kind, Time: instant(e.Time), Token: e.Token, State: e.State, Kept: e.Kept,
+		Restores: e.Restores, Reason: cmp.Or(e.Motive, e.Reason), Detail: e.Reason,
 	}
 	if e.Kind == cluster.EditDelete {
 		listed.Meters, listed.From, listed.To = e.Meters, instant(e.From), instant(e.To)

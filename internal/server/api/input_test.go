@@ -23,7 +23,7 @@ func TestAReadRefusesAParameterThatItWouldNotObey(t *testing.T) {
 		"/v1/meters?prefix=&start=0&precision=s":                 `did you mean "from"?`,
 		"/v1/readings?prefix=&step=1m" + span:                    `"step", which belongs to /v1/aggregate, /v1/band, /v1/energy, /v1/top, /v1/total.`,
 		"/v1/meters?prefix=&field=load" + span:                   `"field", which belongs to`,
-		"/v1/top?prefix=&field=load&limit=3" + span:              `belongs to /v1/latest, /v1/meters, /v1/silent, /v1/exchanges, /v1/labels. It takes meter, prefix,`,
+		"/v1/top?prefix=&field=load&limit=3" + span:              `belongs to /v1/history, /v1/latest, /v1/meters, /v1/silent, /v1/exchanges, /v1/labels. It takes meter, prefix,`,
 		"/v1/band?prefix=&field=load&min=1&by=meter" + span:      `"by", which belongs to /v1/aggregate, /v1/energy, /v1/silent, /v1/total.`,
 		"/v1/latest?prefix=&since=5&precision=s":                 `belongs to /v1/silent.`,
 		"/v1/readings?prefix=&meter...=a" + span:                 `no parameter "meter..."`,

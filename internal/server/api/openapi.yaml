@@ -145,6 +145,45 @@ paths:
       description: Rows have `windows`, `missing`, `interrupted`, `outside`, `beyond` and `verdict`
       responses: *rows
     post: *voltage
+  /v1/history:
+    parameters: [*meter, *prefix, *start, *end, *from, *to, *precision, *timeout,
+      {name: limit, in: query, description: The page ends at the first new meter or time after so many rows. A row counts once for each four fields, schema: {type: integer, default: 10000, maximum: 50000}},
+      {name: after, in: query, description: The `next` of the last page, schema: {type: string}}]
+    get: &history
+      tags: [router]
+      summary: Each change that a replace has made to the readings of a range
+      x-scope: read
+      responses:
+        "200":
+          description: Rows in order of meter, time and edit. `complete` is false, beside `lost`, if the range touches a known loss
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, complete]
+                properties:
+                  rows:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [meter, time, edit, edited, token, reason, old, new]
+                      properties:
+                        meter: {type: string}
+                        time: {$ref: "#/components/schemas/Time"}
+                        end: {$ref: "#/components/schemas/Time"}
+                        edit: {type: integer}
+                        edited: {$ref: "#/components/schemas/Time"}
+                        token: {type: string}
+                        reason: {type: string}
+                        old: &changed {type: object, description: "The fields that changed and had a value. Each is a number or, if the row has `end`, a Summary"}
+                        new: *changed
+                  next: {type: string}
+                  retained_from: {$ref: "#/components/schemas/Time"}
+                  warnings: {type: array, items: {type: string}}
+                  complete: {type: boolean}
+        default: *error
+    post: *history
   /v1/band:
     parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz,
       &field {name: field, in: query, required: true, schema: {type: string}, example: voltage},
@@ -579,6 +618,11 @@ paths:
       x-scope: admin
       parameters: [{name: name, in: path, required: true, schema: {type: string}, example: r2}]
       responses: {"200": {$ref: "#/components/responses/Object"}, default: *error}
+  /v1/status/cold:
+    get:
+      summary: The `time` and `cold_before` of the status, which an import needs. A token with a prefix may ask too
+      x-scope: edit
+      responses: {"200": {$ref: "#/components/responses/Object"}, default: *error}
   /v1/edits:
     get:
       summary: The record of imports, replaces and deletes, oldest first
@@ -599,6 +643,7 @@ paths:
               properties:
                 request_id: {type: string, maxLength: 128}
                 kind: {type: string, enum: [import, replace, delete]}
+                reason: {type: string, description: "Up to 500 bytes, which the record and /v1/history show"}
                 meters: {type: array, items: {type: string}, description: Of a delete}
                 restores: {type: integer, minimum: 0, description: "Of a replace. It may store points in the time of the deletes up to this number, and by default of none"}
                 from: {type: string, description: "Of a delete, in RFC 3339; by default 1970"}
@@ -1130,7 +1175,8 @@ components:
               from: {type: string}
               to: {type: string}
               state: {type: string, enum: [running, purging, done, failed]}
-              reason: {type: string, description: "Why it is still purging, or has failed"}
+              reason: {type: string, description: "The one that was given, or else the same as `detail`"}
+              detail: {type: string, description: "Why it is still purging, or has failed"}
               kept_objects: {type: array, items: {type: string}, description: "In the oldest purging delete, up to 1,000 objects of the cold store that hold deletes up until they expire"}
     Tokens:
       type: object

@@ -48,6 +48,7 @@ var formParameters = map[string]parameters{
 	"/v1/latest":    takes(ofEveryRead, ofPages, "field... with_label..."),
 	"/v1/silent":    takes(ofEveryRead, ofPages, "since by... overdue"),
 	"/v1/meters":    takes(ofEveryRead, ofPages, "contains"),
+	"/v1/history":   takes("meter... prefix from to precision timeout", ofIDs, ofPages),
 	"/v1/changes":   takes(ofTheFeed, "cluster late span"),
 
 	"/v1/replicas/{partition}/readings": takes("precision format ids end_mark"),

@@ -35,6 +35,7 @@ type question func(*readForm) plan.Plan
 func ReadRoutes(reader *query.Reader) []Route {
 	forms, printers := newFormGate(reader.Memory, reader.View), newPrintJobs(reader.Cores())
 	routes := append(prometheusRoutes(reader, forms), schemaRoute(reader))
+	routes = append(routes, forms.routes("/v1/history", writeReadError, serveHistory(reader))...)
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
 		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop, "/v1/changes": askChanges,

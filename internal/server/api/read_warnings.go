@@ -18,6 +18,8 @@ import (
 // longStep is the width from which a step is easily taken for one of the calendar.
 const longStep = 7 * 24 * time.Hour
 
+const expiredWarning = "the range reaches past the cold retention; points before retained_from have expired"
+
 // firstLongStep returns when the first step of the answer's range begins, if the steps are long and of one width.
 func (f *readForm) firstLongStep(a *query.Answer) (start int64, long bool) {
 	if f.step < longStep {
@@ -37,7 +39,7 @@ func (f *readForm) warnings(a *query.Answer) (warnings []string) {
 	if a.RetainedFrom > max(a.Begins, 0) {
 		warnings = append(warnings, "some points before retained_from expired before the cold retention was lengthened; rows of that time have only the others")
 	} else if a.RetainedFrom != 0 {
-		warnings = append(warnings, "the range reaches past the cold retention; points before retained_from have expired")
+		warnings = append(warnings, expiredWarning)
 	}
 	if f.cutsSteps {
 		warnings = append(warnings, "the range has only a part of its first or last step, whose load and meters are lower in proportion")

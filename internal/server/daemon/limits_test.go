@@ -69,6 +69,13 @@ func (l limited) write(lines string) {
 	expectStatus(l.T, "writing", l.as(l.ClientConfig().Token, "POST", "/write", lines), http.StatusNoContent)
 }
 
+// correct makes a replace of each text of lines.
+func (l limited) correct(texts ...string) {
+	for _, lines := range texts {
+		l.run("import", "--replace", "--yes", "--format", "lines", l.file("%s", lines))
+	}
+}
+
 func (l limited) expect(token, target string, status int, parts ...string) {
 	l.Helper()
 	got := l.as(token, "GET", target, "")
@@ -117,17 +124,23 @@ func (l limited) variations(o operation) (targets []string) {
 	return slices.Compact(targets)
 }
 
-// Every route of the description is asked, so a new one is too. What a limited token is told must not change when others' readings,
-// labels and exchanges arrive.
-func TestALimitedTokenSeesNothingOfOthersByAnyRoute(t *testing.T) {
-	l := newLimited(t)
-	tokens := map[string]string{
+// tokens makes one with each kind of limit.
+func (l limited) tokens() map[string]string {
+	return map[string]string{
 		"prefix": l.run("token", "create", "p", "--scope", "read", "--prefix", "north/k"),
 		"label":  l.run("token", "create", "l", "--scope", "read", "--label", "retailer:R1"),
 		"editor": l.run("token", "create", "e", "--scope", "edit", "--prefix", "north/k"),
 		"admin":  l.ClientConfig().Token,
 	}
+}
+
+// Every route of the description is asked, so a new one is too. What a limited token is told must not change when others' readings,
+// labels and exchanges arrive.
+func TestALimitedTokenSeesNothingOfOthersByAnyRoute(t *testing.T) {
+	l := newLimited(t)
+	tokens := l.tokens()
 	l.write(l.lines("north/kept", -120, 100, 200) + l.lines("north/won", 0, 100, 201) + l.lines("north/lost", -120, 0, 202))
+	l.correct(l.lines("north/kept", 0, 10, 199), l.lines("north/kept", 0, 10, 200))
 	const exchanges = "meter,field,at,final,initial\n"
 	l.run("exchanges", "import", l.file(exchanges+"north/kept,temperature,%s,200,200\n", l.at(5)))
 	moving := regexp.MustCompile(`"(version|hot_from)":[^,]*|\d{13}\n`)
@@ -148,6 +161,7 @@ func TestALimitedTokenSeesNothingOfOthersByAnyRoute(t *testing.T) {
 	}
 	before := askAll()
 	l.write(l.lines("north/secret", -120, 100, 777) + l.lines("south/secret", -120, 100, 777) + l.lines("north/won", -120, 0, 777) + l.lines("north/lost", 0, 100, 777))
+	l.correct(l.lines("north/secret", 0, 10, 777.5) + l.lines("north/won", -10, 0, 777.5) + l.lines("north/lost", 0, 10, 777.5))
 	l.run("labels", "import", l.file("meter,retailer,tariff\nnorth/secret,secret,secret\nsouth/secret,R2,day\nsouth/secret2,R2,day\n"))
 	l.run("exchanges", "import", l.file(exchanges+"north/won,temperature,%[1]s,777,777\nnorth/a-secret,temperature,%[1]s,777,777\n", l.at(-55)))
 	answered, sensitive := map[string]bool{}, map[string]bool{}
@@ -251,6 +265,11 @@ func TestAnEditorCorrectsItsOwnMetersAndErasesNothing(t *testing.T) {
 		{north, "exchanges", "import", l.file("meter,field,at,final,initial\nnorth/a,temperature,%s,1,1\n", l.at(5))}, {whole, "status"},
 	} {
 		l.run(append(allowed[1:], "--token", allowed[0])...)
+	}
+	l.expect(north, "/v1/status/cold", 200, `"time"`)
+	l.expect(north, "/v1/history?prefix=&from="+l.at(0)+"&to="+l.at(1), 200, `"token":"vee-north"`, `"old":{"load":1},"new":{"load":5}`)
+	if said, err := l.try("import", table("north/a", old), "--token", north); err != nil || strings.Contains(said, "Cannot tell") {
+		t.Errorf("an import by a token with a prefix said %q: %v", said, err)
 	}
 	for want, refused := range map[string][]string{
 		"forbidden":             {north, "import", "--replace", "--yes", table("south/secret", l.at(0))},

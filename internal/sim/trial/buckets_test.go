@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // bucketFaults are lasting faults that put another bucket behind the cluster, or another cluster in front of the bucket.
@@ -147,13 +148,33 @@ func (c contents) summaries() (rows []identity) {
 	return rows
 }
 
+// changes decodes the history in every object that ends with one.
+func (c contents) changes() (all []*trail.Change) {
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		if !strings.Contains(name, ".sum.") {
+			continue
+		}
+		f, err := trail.Open(salted(c[name]), int64(len(c[name])), trail.SizeIn(c[name]), name)
+		if err == nil {
+			err = f.Scan(point.Selector{}).Each(func(change *trail.Change) error {
+				all = append(all, change)
+				return nil
+			})
+		}
+		if err != nil {
+			panic(fmt.Errorf("no check can see the history of %s: %w", name, err))
+		}
+	}
+	return all
+}
+
 // eachSummary decodes every object that holds summaries.
 func (c contents) eachSummary(visit func(object string, rows *point.Summaries)) {
 	for _, name := range slices.Sorted(maps.Keys(c)) {
 		if !strings.Contains(name, ".sum.") {
 			continue
 		}
-		r, opening := summary.Open(salted(c[name]), int64(len(c[name])), name, summary.NewCache(1<<20))
+		r, opening := summary.Open(salted(c[name]), int64(len(c[name]))-trail.SizeIn(c[name]), name, summary.NewCache(1<<20))
 		file, inTurn := func() (*summary.File, error) { return r, opening }, func(n int, read func(int) error) error { return sched.Parallel(sched.Real{}, n, 1, read) }
 		err := block.Each(summary.Scan([][]summary.Source{{file}}, point.Selector{To: math.MaxInt64}, summary.OnDemand(block.ReadAhead{Run: inTurn})), func(s *point.Summaries) error {
 			visit(name, s)

@@ -26,6 +26,15 @@ var editBugs = []bug{
 	{"absorbing drops versions", directed(trialFolder, "TestEditsOutlastTheLossOfEveryDisk"), []edit{
 		{"storage/cold/absorb.go", "StoreLate(points, version)", "StoreLate(points, point.Version{})"},
 	}},
+	{"salvage drops the history", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
+		{"role/store/recovery/history.go", "err != nil || v.deferred {", "err != nil || len(changes) > 0 {"},
+	}},
+	{"absorbing drops the history", directed(trialFolder, "TestEditsOutlastTheLossOfEveryDisk"), []edit{
+		{"storage/cold/absorb.go", "StoreHistory(changes)", "StoreHistory(changes[:0])"},
+	}},
+	{"a segment keeps erased history", directed(trialFolder, "TestADeleteTakesTheHistoryOutOfEveryFile"), []edit{
+		{"storage/cold/history.go", "c.Shows(change)", "c != nil"},
+	}},
 	{"a write that was stored and erased is a conflict", directed(trialFolder, "TestAWriteThatWasStoredAndThenErasedIsNoConflict"), []edit{
 		{"role/store/rivals.go", "d.From <= time && time < d.To", "time < d.From"},
 	}},

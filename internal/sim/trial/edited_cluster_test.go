@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 	"github.com/veltra-grid/wattshed/test/editors"
 )
 
@@ -63,9 +64,16 @@ func (c *editedCluster) Write(body []byte) (editors.Reply, error) {
 	})
 }
 
+func (c *editedCluster) WriteLimited(prefix string, body []byte) (editors.Reply, error) {
+	return through(c, func(h *host) (editors.Reply, error) {
+		result := h.router.Await(&router.Write{Lines: body, Unit: time.Nanosecond, Prefix: prefix, Sender: new(router.Sender)})
+		return editors.Reply{Refused: refusalsOf(result)}, nil
+	})
+}
+
 func (c *editedCluster) Begin(requestID string, kind editors.Kind, erased editors.Span) (editors.Edit, error) {
 	return through(c, func(h *host) (editors.Edit, error) {
-		request := cluster.EditRequest{RequestID: requestID, Kind: cluster.EditKind(kind), Meters: erased.Meters, From: erased.From, To: erased.To}
+		request := cluster.EditRequest{RequestID: requestID, Kind: cluster.EditKind(kind), Meters: erased.Meters, From: erased.From, To: erased.To, Motive: requestID}
 		if kind == editors.Replace {
 			request.Restores = point.MaxEdit
 		}
@@ -125,6 +133,13 @@ func (c *editedCluster) isBlind() bool { return c.blind != nil && *c.blind }
 func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 	return through(c, func(h *host) (editors.Answer, error) {
 		blind, expired := c.isBlind(), c.observeCatalogs()
+		if asked.Call == editors.Corrections || asked.Call == editors.OwnCorrections {
+			whole, warned, err := askHistory(h.reader, asked)
+			if blind || c.isBlind() || c.blind != nil && c.controlWasOld && warned {
+				err = errMayBeWrong
+			}
+			return whole, err
+		}
 		answer, err := putQuestion(h.reader, asked)
 		if err != nil {
 			return editors.Answer{}, err
@@ -134,7 +149,7 @@ func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 		// After a disaster that took control's disks back too, a group may lack an import, and say only that it is unverified.
 		unverified := slices.ContainsFunc(answer.Doubts(), func(d cluster.Doubt) bool { return d.Kind == cluster.Unverified })
 		if blind || c.isBlind() || c.blind != nil && c.controlWasOld && unverified {
-			return whole, errors.New("the answer may rightly be wrong")
+			return whole, errMayBeWrong
 		}
 		if err == nil {
 			whole.Retains = c.retentionOf(answer, expired)
@@ -142,6 +157,54 @@ func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 		}
 		return whole, err
 	})
+}
+
+var errMayBeWrong = errors.New("the answer may rightly be wrong")
+
+// askHistory reads all the pages of a history, which are often small. It also reports whether any had a warning.
+func askHistory(reader *query.Reader, asked editors.Question) (whole editors.Answer, warned bool, _ error) {
+	ctx, q := context.Background(), plan.Plan{Scan: point.Selector{From: asked.From, To: asked.To}, Terms: plan.Terms{Timeout: readTimeout}}
+	if q.Limit = 8 << (uint64(asked.From+asked.To) % 7); len(asked.Meters) < editedMeters {
+		q.Meters = asked.Meters
+	}
+	if asked.Call == editors.OwnCorrections {
+		ctx = query.WithAccess(ctx, plan.Access{Labels: []plan.Test{plan.Is(editors.Label, asked.Limit.After)}})
+	}
+	whole.From, whole.To = asked.From, asked.To
+	for after := (trail.Position{}); ; {
+		page, err := reader.History(ctx, q, after)
+		if err != nil {
+			return whole, warned, err
+		} else if page.Lost != nil {
+			return whole, warned, page.Lost
+		}
+		whole.Revisions, warned = append(whole.Revisions, revisionsOf(page.Changes)...), warned || len(page.Warnings) > 0
+		if whole.RetainedFrom = max(whole.RetainedFrom, page.RetainedFrom); !page.More {
+			return whole, warned, nil
+		}
+		after = page.Changes[len(page.Changes)-1].Position
+	}
+}
+
+// revisionsOf returns the changes of the edited meters.
+func revisionsOf(changes []*trail.Change) (revisions []editors.Revision) {
+	summaryOf := func(f trail.Figures) (s editors.Summary) {
+		if f.Count > 0 {
+			s = editors.Summary{Count: int(f.Count), Min: f.Min.Float(), Max: f.Max.Float(), Sum: f.Sum.Float()}
+		}
+		return s
+	}
+	for _, c := range changes {
+		if !isEdited([]byte(c.Meter)) {
+			continue
+		}
+		r := editors.Revision{Meter: c.Meter, Time: c.Time, End: c.End, Edit: int(c.Edit), Reason: c.Reason}
+		for _, f := range c.Fields {
+			r.Old[f.Index-firstExtraField], r.New[f.Index-firstExtraField] = summaryOf(f.Old), summaryOf(f.New)
+		}
+		revisions = append(revisions, r)
+	}
+	return revisions
 }
 
 func putQuestion(reader *query.Reader, asked editors.Question) (*query.Answer, error) {

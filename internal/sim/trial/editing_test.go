@@ -80,12 +80,12 @@ func (t *trial) startEditing(c *editedCluster) {
 	for range 2 {
 		repeat(time.Second, func() { clients.ReadSomething(t.Random, e.calls...) })
 	}
-	e.calls = []editors.Call{editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing}
+	e.calls = []editors.Call{editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing, editors.Corrections}
 	if s.ColdURL != "" {
 		e.calls = append(e.calls, editors.Energy)
 	}
 	if c.blind == nil {
-		e.calls = append(e.calls, editors.ByLabel, editors.Own)
+		e.calls = append(e.calls, editors.ByLabel, editors.Own, editors.OwnCorrections)
 		repeat(10*time.Second, func() { clients.Relabel(t.Random) })
 		repeat(10*time.Second, (&exchanger{editedCluster: c, meters: meters}).step)
 	}
@@ -162,6 +162,7 @@ func (t *trial) awaitPurge() {
 			}
 		}
 	})
+	remains.Revisions = revisionsOf(contentsOf(t.cold.Objects).changes())
 	t.checkEdits(remains)
 }
 

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -11,6 +12,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // correct replaces the load of one point. It consents to undoing a delete only if the point is erased.
@@ -32,7 +35,27 @@ func (p *poster) correct(at int64) {
 		}
 		return err
 	})
-	p.want[at] = values
+	p.want[at], p.corrections[at] = values, append(p.corrections[at], [2]float64{p.want[at][loadField], values[loadField]})
+}
+
+// keepsHistory requires the history to have each correction that is not erased, once. A known loss does not excuse it.
+func (p *poster) keepsHistory() {
+	p.run("reading the history", func(h *host) error {
+		page, err := h.reader.History(context.Background(), plan.Plan{Scan: point.Selector{Meters: []string{"a"}, To: p.Now()}, Limit: 1000}, trail.Position{})
+		if err != nil {
+			return err
+		}
+		found := map[int64][][2]float64{}
+		for _, c := range page.Changes {
+			load, old := c.Fields[0], 0.0
+			if load.Old.Count > 0 {
+				old = load.Old.Sum.Float()
+			}
+			found[c.Time] = append(found[c.Time], [2]float64{old, load.New.Sum.Float()})
+		}
+		p.require(maps.EqualFunc(found, p.corrections, slices.Equal), "the history has %v, and should have %v", found, p.corrections)
+		return nil
+	})
 }
 
 // editEveryKind corrects and erases points of a block, an annex and the open window, and restores one. It returns their first loads.
@@ -64,6 +87,7 @@ func (p *poster) keepsEdits(old map[int64]float64) {
 		})
 	}
 	p.holds()
+	p.keepsHistory()
 }
 
 // awaitNoLoss waits until no group is known to lack a point.
@@ -108,6 +132,7 @@ func TestEditsOutlastARestore(t *testing.T) {
 			p.backUp(0)
 			target, _ := p.restoreFrom(p.buckets[backupURL])
 			target.holds()
+			target.keepsHistory()
 		})
 	})
 	t.Run("of the cold store", func(t *testing.T) {
@@ -183,6 +208,9 @@ func TestSalvageNeitherUndoesNorLosesAnEdit(t *testing.T) {
 					onTime, late = p.live(6), [2]int64{p.post(0), p.post(time.Minute)}
 					p.Sleep(checkpointed)
 				}, func() { old = p.editEveryKind(onTime, late) })
+				for _, steps := range p.corrections {
+					steps[0][0] = 0 // The first replace of each point came while that was lost.
+				}
 				p.keepsEdits(old)
 				p.run("listing the disputes", func(h *host) error {
 					listed, _, _, err := h.node.Edits.Disputes(nil)

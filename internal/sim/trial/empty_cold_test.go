@@ -10,7 +10,7 @@ import (
 
 func TestAReadOfColdTimeWithNoPointsNeedsNoColdStore(t *testing.T) {
 	inSaver(t, 30*time.Second, func(s *saver) {
-		(&poster{s, readings{}}).erase("b", 0, int64(time.Hour)) // Its purge makes the empty time cold.
+		(&poster{s, readings{}, nil}).erase("b", 0, int64(time.Hour)) // Its purge makes the empty time cold.
 		s.Sleep(time.Minute)
 		s.requireEdit(1, cluster.EditDone)
 		s.cold.MaxDelay = time.Hour

@@ -27,6 +27,8 @@ const posterWindow = 6 * time.Second
 type poster struct {
 	*saver
 	want readings
+	// corrections has the old and the new load of each, by the point's stamp.
+	corrections map[int64][][2]float64
 }
 
 // readings has the values of points by their stamps. A field that a point lacks is 0.
@@ -47,7 +49,7 @@ func inPoster(t *testing.T, hot time.Duration, coldURL string, script func(*post
 		}
 		s.form(settings, nil, time.Minute)
 		s.await("settling", time.Minute, s.whole)
-		script(&poster{&saver{site: s, vault: guard(s.buckets[backupURL])}, readings{}})
+		script(&poster{&saver{site: s, vault: guard(s.buckets[backupURL])}, readings{}, map[int64][][2]float64{}})
 		return nil
 	})
 }
@@ -101,7 +103,7 @@ func (p *poster) post(before time.Duration) int64 {
 // restoreFrom restores the cluster from a bucket. The loss that this declares stands.
 func (p *poster) restoreFrom(source *sim.Bucket, prepare ...func(*saver)) (*poster, int64) {
 	target, plan := p.restored(source, append(prepare, func(target *saver) { target.keepsCutOffs = true })...)
-	return &poster{target, maps.Clone(p.want)}, plan.LateUntil
+	return &poster{target, maps.Clone(p.want), maps.Clone(p.corrections)}, plan.LateUntil
 }
 
 // rowsOf visits the rows of an answer, and returns the spans that it calls lost.

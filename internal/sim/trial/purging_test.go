@@ -2,8 +2,10 @@ package trial
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"path"
@@ -25,6 +27,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
@@ -47,6 +50,19 @@ func (found traces) inSeries(kind, file string) func(*point.Series) error {
 	}
 }
 
+// inHistory searches the history at the end of a file, if it has one. A file that is cut short has none.
+func (found traces) inHistory(kind, file string, data []byte) {
+	var source io.ReaderAt = bytes.NewReader(data)
+	if kind == ".sum" {
+		source = salted(data)
+	}
+	changes, _ := trail.Open(source, int64(len(data)), trail.SizeIn(data), file)
+	_ = changes.Scan(point.Selector{Meters: []string{secretMeter}}).Each(func(*trail.Change) error {
+		found["history in "+kind] = file
+		return nil
+	})
+}
+
 // search decodes every file of every disk, and every object of the cold store, whether or not anything names it.
 func (p *poster) search() traces {
 	found := traces{}
@@ -57,8 +73,9 @@ func (p *poster) search() traces {
 		p.searchDisk(found, h.Name, copied)
 	}
 	for name, data := range contentsOf(p.cold.Objects) {
-		source, size := salted(data), int64(len(data))
-		switch kind := path.Ext(strings.TrimSuffix(name, ".000000")); kind {
+		source, size := salted(data), int64(len(data))-trail.SizeIn(data)
+		kind := path.Ext(strings.TrimSuffix(name, ".000000"))
+		switch found.inHistory(kind, name, data); kind {
 		case ".raw":
 			points, err := block.Open[point.Series](source, size, name, block.NewCache(0))
 			p.must(err)
@@ -86,6 +103,7 @@ func (p *poster) searchDisk(found traces, host string, m *sim.Machine) {
 		case path.Ext(name) == ".log":
 			logs = append(logs, path.Dir(name))
 		case kind == "block" || kind == "annex":
+			found.inHistory(kind, host+"/"+name, m.Disk.Content(name))
 			p.must(disk.UnlessCorrupt(block.Remains(source, source.Size(), 3, visit)))
 		case strings.HasPrefix(name, "staging/"):
 			if bytes.Contains(m.Disk.Content(name), []byte(secretMeter)) { // Only a strip of its points names a meter.
@@ -126,6 +144,7 @@ func (found traces) inEntry(log string, data []byte) {
 				found.note("log", log, points.Values)
 			}
 		case logentry.Posting:
+			found.inHistory("log", log, e.Body)
 			_ = block.Remains(bytes.NewReader(e.Body), int64(len(e.Body)), 3, found.inSeries("log", log)) // It may be no posting at all.
 		}
 	}
@@ -153,6 +172,7 @@ func (p *poster) erase(meter string, from, to int64) {
 		return err
 	})
 	maps.DeleteFunc(p.want, func(at int64, _ [3]float64) bool { return meter == "a" && from <= at && at < to })
+	maps.DeleteFunc(p.corrections, func(at int64, _ [][2]float64) bool { return meter == "a" && from <= at && at < to })
 }
 
 func (p *poster) lastEdit() (last cluster.Edit) {
@@ -203,6 +223,35 @@ func TestErasedValuesAreInNoFileOnceTheDeleteIsDone(t *testing.T) {
 			}, sweptSoon)
 		})
 	}
+}
+
+func TestADeleteTakesTheHistoryOutOfEveryFile(t *testing.T) {
+	inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+		replace := func(at int64, load int) {
+			p.run("replacing", func(h *host) error {
+				id := importer.PieceID{Piece: 1}
+				number, err := h.node.Edits.Begin(cluster.EditRequest{RequestID: fmt.Sprint(at, load), Kind: cluster.EditReplace})
+				if id.Edit = number; err == nil {
+					_, err = importer.New(h.node.Agent).StageLines(id, fmt.Appendf(nil, "r,meter=%s load=%d %d\n", secretMeter, load, at), time.Nanosecond)
+				}
+				return cmp.Or(err, h.node.Edits.Finish(number))
+			})
+		}
+		before := traces{}
+		for range 12 {
+			at := p.stamp(0)
+			replace(at, secretLoad)
+			replace(at, 1) // Only the history has the secret now.
+			p.correct(p.live(5)[0])
+			maps.Copy(before, p.search())
+		}
+		for _, kind := range []string{".block", ".sum", "annex", "log"} {
+			p.require(before["history in "+kind] != "", "the search finds history only in %v", before)
+		}
+		p.erase(secretMeter, 0, math.MaxInt64)
+		p.awaitPurged(func() { p.live(1) })
+		p.keepsHistory()
+	}, sweptSoon)
 }
 
 func TestADeleteWaitsForAStoreThatIsAwayAndForWhatItSetsAside(t *testing.T) {

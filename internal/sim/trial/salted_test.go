@@ -4,15 +4,19 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // saltedObject is a file of summaries or points that can be read though no catalog gives its salt.
 type saltedObject struct {
 	*bytes.Reader
-	data []byte
+	data []byte // less any history at its end
 }
 
-func salted(data []byte) saltedObject { return saltedObject{bytes.NewReader(data), data} }
+func salted(data []byte) saltedObject {
+	return saltedObject{bytes.NewReader(data), data[:int64(len(data))-trail.SizeIn(data)]}
+}
 
 // Salt runs the checksum of the file's last page backwards.
 func (o saltedObject) Salt() int64 {

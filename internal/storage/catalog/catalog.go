@@ -119,6 +119,8 @@ type Block struct {
 	Points    int64 `json:"points"`
 	Uncounted bool  `json:"uncounted,omitempty"`
 	Bytes     int64 `json:"bytes"`
+	// HistoryBytes are the last of the Bytes of an annex, which hold what its replaces have changed.
+	HistoryBytes int64 `json:"history_bytes,omitempty"`
 	// Late marks a layer, which holds the points that the other blocks of its time lack. Mixed marks an early block that may have late points
 	// too, and so can have no layer.
 	Late  bool `json:"late,omitempty"`
@@ -143,6 +145,8 @@ type Segment struct {
 	Rows         int64  `json:"rows"` // summaries
 	SummaryBytes int64  `json:"summary_bytes"`
 	RawBytes     int64  `json:"raw_bytes,omitempty"`
+	// HistoryBytes are the last of the SummaryBytes, which hold what replaces have changed in its rows.
+	HistoryBytes int64 `json:"history_bytes,omitempty"`
 	// Tiled is set if its summaries are a file of package summary. Releases before cluster format 3 wrote a block file.
 	Tiled bool `json:"tiled,omitempty"`
 	// Salt is in the checksums of its files, so that no page of another segment passes for one of theirs. A copy keeps it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // Edited is what a catalog keeps of the cluster's imports, replaces and deletes. docs/formats/edits.md has the rules.
@@ -132,6 +133,11 @@ func (c *Edited) Hidden(meter []byte, rank uint64) (spans []point.Span) {
 		}
 	}
 	return point.JoinSpans(spans)
+}
+
+// Shows reports whether no later delete has erased a change.
+func (c *Edited) Shows(change *trail.Change) bool {
+	return len(c.Erasures) == 0 || !change.Within(c.Hidden([]byte(change.Meter), change.Edit))
 }
 
 // Unpurged reports whether a segment may have rows that are hidden.

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // A stranded copy is a hot file that a lost history of the group left in the bucket. If it cannot come back as a file, it is absorbed:
@@ -117,7 +118,24 @@ func (a *absorber) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func
 			return failure
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	changes := trail.Batcher{Send: func(some []*trail.Change) error { return l.Aside(func() error { return a.offerHistory(some) }) }}
+	if err := l.HistoryOfCopy(copied, changes.Add); err != nil {
+		return err
+	}
+	return changes.Flush()
+}
+
+// offerHistory waits until the group has taken some changes.
+func (a *absorber) offerHistory(changes []*trail.Change) error {
+	for k := a.keeper; k.editor.Leading(); sched.Sleep(k.tier.Runtime, k.Pause()) {
+		if taken, err := k.group.StoreHistory(changes); taken || err != nil {
+			return err
+		}
+	}
+	return catalog.ErrOvertaken
 }
 
 // offer waits until the group has taken or refused each of the points, and then empties them.

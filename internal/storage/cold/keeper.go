@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // Group is what a Keeper needs of one replica of a group. Anything that it returns may be stale.
@@ -42,6 +43,8 @@ type Group interface {
 	SealedSnapshot() (objstore.Snapshot, error)
 	// StoreLate stores those points of closed time that the group lacks, whatever their age. One that it cannot take yet is Unavailable.
 	StoreLate(*batch.Points, point.Version) ([]point.Outcome, error)
+	// StoreHistory stores those changes that the group lacks, once it has their points. It reports false if it cannot take them yet.
+	StoreHistory([]*trail.Change) (bool, error)
 	// Declare asks control to record a known loss, and reports whether it has.
 	Declare(cluster.KnownLoss) bool
 	// Receipt returns the receipt for the next manifest. Accounts reports whether the log holds an acknowledged entry that another manifest

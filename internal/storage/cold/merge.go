@@ -79,7 +79,11 @@ var errAllErased = errors.New("all the rows that are left to merge are erased")
 func (k *Keeper) uploadUnerased(l *objstore.Labour, s *segment, c *catalog.Catalog, inputs []segment, rows int64) error {
 	r := &revision{keeper: k, catalog: c, old: inputs, piece: new(Piece), enoughRows: rows}
 	var found outcome
-	err := k.uploadSummaries(l, s, func(w *summary.Writer) error { return r.reviseSummaries(l, w, selectorOf(*s), &found) })
+	err := k.uploadSummaries(l, s, func(w *summary.Writer) error { return r.reviseSummaries(l, w, selectorOf(*s), &found) }, func(out io.Writer) (int64, error) {
+		sel := selectorOf(*s)
+		sel.Keys.End = cmp.Or(found.Rest, s.End)
+		return r.writeHistory(l, out, sel)
+	})
 	s.End, s.Erased, s.Purged = cmp.Or(found.Rest, s.End), c.Erased, s.Purged-found.Gained
 	switch {
 	case err != nil || inputs[0].RawBytes == 0:

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // ExpiredCause is why an import's points are refused in time that the cold retention has passed.
@@ -33,6 +34,8 @@ type Piece struct {
 	AssumeRepeats bool
 	// Replace is the number of the replace that sent the points, or 0 for an import.
 	Replace uint64
+	// Note is that of the replace, or zero if no history is kept.
+	Note trail.Note
 	// Shared has the buckets of the whole piece in which the group has a part beside others. Its points are refused in those of Vetoes.
 	Shared Shared
 	Vetoes Vetoes

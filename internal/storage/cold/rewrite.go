@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"io"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -10,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // ErasedCause is why an import's points are refused in time that a delete has erased.
@@ -40,6 +42,8 @@ type outcome struct {
 	summary.Tally
 	refusals strip.Tally
 	changes  changes
+	// record, if set, is told in order of each point or bucket that changes.
+	record func(*trail.Change)
 }
 
 func (k *Keeper) newRevision(old segment, p *Piece) *revision {
@@ -133,10 +137,11 @@ func (k *Keeper) rewrite(edit catalog.Edit, fill func(*objstore.Labour, *segment
 
 func (r *revision) upload(l *objstore.Labour, s *segment, found *outcome) error {
 	k, sel := r.keeper, selectorOf(*s)
+	addHistory := func(out io.Writer) (int64, error) { return r.writeHistory(l, out, sel) }
 	if !k.settings.KeepRaw {
-		return k.uploadSummaries(l, s, func(w *summary.Writer) error { return r.reviseSummaries(l, w, sel, found) })
+		return k.uploadSummaries(l, s, func(w *summary.Writer) error { return r.reviseSummaries(l, w, sel, found) }, addHistory)
 	}
-	err := k.uploadSummaries(l, s, func(w *summary.Writer) error { return w.AddPoints(r.revisedPoints(l, sel, found)) })
+	err := k.uploadSummaries(l, s, func(w *summary.Writer) error { return w.AddPoints(r.revisedPoints(l, sel, found)) }, addHistory)
 	if err != nil {
 		return err
 	}
@@ -162,7 +167,7 @@ func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel po
 	rules := r.rules(l, func(meter []byte, bucket point.Span, times []int64, cause string) {
 		r.refuseBucket(found, meter, bucket, times, cause)
 	})
-	rules.Note = found.changes.note
+	rules.Note, rules.Record = found.changes.note, found.record
 	return rules.Apply(w, r.keeper.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // A cluster that keeps raw points in the cold tier judges each imported point by itself, as the hot tier does. The segment's summaries
@@ -139,7 +140,9 @@ func (o *overlay) Next() (*block.Columns, error) {
 	if rows := o.fresh.ahead(&o.old); rows > 0 {
 		o.Accepted, o.Gained, o.Changed = o.Accepted+int64(rows), o.Gained+int64(rows), true
 		o.changes.note(o.fresh.piece.Meter, o.fresh.times()[:rows], true)
-		return o.fresh.take(rows), nil
+		added := o.fresh.take(rows)
+		o.recordPoints(new(block.Columns), added)
+		return added, nil
 	}
 	if o.old.piece == nil {
 		return nil, nil
@@ -151,8 +154,22 @@ func (o *overlay) Next() (*block.Columns, error) {
 	return o.join(o.old.take(rows), o.fresh.take(rows)), nil
 }
 
+// recordPoints tells record of the points that a replace offers. Unless the old ones have no field, they have the same timestamps.
+func (o *overlay) recordPoints(old, fresh *block.Columns) {
+	for row := 0; o.record != nil && row < len(fresh.Times); row++ {
+		change := &trail.Change{Position: trail.Position{Meter: string(fresh.Meter), Time: fresh.Times[row]}}
+		for field := range fresh.Fields.All() {
+			if given := valueOf(fresh, field, row); given != point.Missing {
+				change.AddValue(field, valueOf(old, field, row), given)
+			}
+		}
+		o.record(change)
+	}
+}
+
 // join combines old and new points that have the same timestamps, and counts each new one as accepted or refused.
 func (o *overlay) join(old, fresh *block.Columns) *block.Columns {
+	o.recordPoints(old, fresh)
 	fields, s := old.Fields|fresh.Fields, &o.series
 	s.Times, s.Values = old.Times, column.Resized(s.Values, fields.Len())
 	for i := range s.Values {

@@ -125,7 +125,11 @@ func (t *Tier) signed(writer uint64) bool {
 
 // cached returns the open file of Ts of a segment, as queries read it.
 func cached[T block.Piece, File interface{ Memory() int64 }](t *Tier, s segment, open func(bucket.Bucket) (File, error)) (File, error) {
-	found, err := t.readers.Get(objstore.FileOf[T](s).Name, func() (any, int64, error) {
+	return cachedAs(t, objstore.FileOf[T](s).Name, s, open)
+}
+
+func cachedAs[File interface{ Memory() int64 }](t *Tier, key string, s segment, open func(bucket.Bucket) (File, error)) (File, error) {
+	found, err := t.readers.Get(key, func() (any, int64, error) {
 		f, err := open(servingBucket{t.HomeOf(s), t})
 		if err != nil {
 			return nil, 0, err

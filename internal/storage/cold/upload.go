@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // handOverInTurn hands over the widths that are due, for as long as the other chores have had since its last turn. A backlog therefore gets
@@ -162,6 +163,8 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 	sel := point.Selector{From: s.From, To: s.To, Fields: hot.Fields()}
 	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
 		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job))
+	}, func(out io.Writer) (int64, error) {
+		return trail.NewWriter(out, keptIn(l, hot.History(sel), sel, hot.Catalog())).Close()
 	})
 	if err == nil && k.settings.KeepRaw {
 		err = k.uploadRaw(l, s, objstore.WriteAll(hot.Scan(sel), sel.Fields))
@@ -172,8 +175,8 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 // saltOf returns the Salt of a new segment.
 func saltOf(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
-// uploadSummaries stores the rows that fill adds as the segment's summaries, and notes what they are.
-func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summary.Writer) error) error {
+// uploadSummaries stores the rows that fill adds as the segment's summaries, then their history, and notes what they are.
+func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summary.Writer) error, addHistory func(io.Writer) (int64, error)) error {
 	s.Salt = saltOf(s.Name)
 	return k.upload(l, objstore.FileOf[point.Summaries](*s), func(out io.Writer) (int64, error) {
 		w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(k.settings.ColdBucket)})
@@ -182,7 +185,10 @@ func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summ
 			return 0, err
 		}
 		info, err := w.Close()
-		s.Tiled, s.Points, s.Rows, s.SummaryBytes, k.copied = true, info.Points, info.Rows, info.Size, info.Copied
+		if s.HistoryBytes = 0; err == nil && info.Rows > 0 {
+			s.HistoryBytes, err = addHistory(out)
+		}
+		s.Tiled, s.Points, s.Rows, s.SummaryBytes, k.copied = true, info.Points, info.Rows, info.Size+s.HistoryBytes, info.Copied
 		return info.Rows, err
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // Post applies a posting of late points, and reports whether it has taken effect. A void one changes nothing. An error other than
@@ -144,6 +145,15 @@ func (s *Snapshot) ScanPosted(sel point.Selector, since int64) point.Cursor[poin
 		return &heldCursor{}
 	}
 	return s.hold(s.annexes.Changes(s.withFields(sel), point.Span{From: since, To: math.MaxInt64}, s.Catalog().Erasures, block.Merge[point.Series]()))
+}
+
+// History yields the changes that annexes have of the selected meters, erased ones included. It may give those of other times too, and is
+// valid until Release.
+func (s *Snapshot) History(sel point.Selector) trail.Cursor {
+	if s.version == nil {
+		return trail.Failing(ErrClosed)
+	}
+	return s.annexes.History(sel)
 }
 
 // CountLate returns how many of the points stamped in [from, to) are in annexes alone.

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // leftOut is the files with points that an engine was opened without: blocks, annexes, and runs with their rosters.
@@ -18,6 +19,32 @@ type leftOut struct {
 	blocks  []string
 	annexes []catalog.Annex
 	runs    [][2]string
+}
+
+// RemainsOfHistory passes on the changes that can still be read in the annexes which the engine was opened without. It returns those that
+// may have had more.
+func (e *Engine) RemainsOfHistory(visit func(*trail.Change) error) (broken []string, _ error) {
+	files := held.Opener{FS: e.cfg.FS, Dir: e.cfg.Dir, Damaged: true}
+	defer files.Release()
+	for _, a := range e.leftOut.annexes {
+		if a.HistoryBytes == 0 {
+			continue
+		}
+		var changes *trail.File
+		file, err := files.Open(a.Name)
+		if err == nil {
+			changes, err = trail.Open(file.Source, a.Bytes, a.HistoryBytes, a.Name)
+		}
+		if err == nil {
+			err = changes.Scan(point.Selector{}).Each(visit)
+		}
+		if disk.UnlessCorrupt(err) != nil {
+			return nil, err
+		} else if err != nil {
+			broken = append(broken, a.Name)
+		}
+	}
+	return broken, nil
 }
 
 // Remains passes on what can still be read of the files that the engine was opened without, until visit fails. A point may come

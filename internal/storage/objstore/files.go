@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // StripeBytes is the size of every object of a file but the last. Cutting a file into objects bounds the
@@ -106,11 +107,21 @@ func OpenFile[T block.Piece](b bucket.Bucket, s catalog.Segment, cache *block.Ca
 // OpenTiled is OpenFile for the summaries of a tiled segment.
 func OpenTiled(b bucket.Bucket, s catalog.Segment, cache *summary.Cache) (*summary.File, error) {
 	f := FileOf[point.Summaries](s)
-	r, err := summary.Open(stripeReader{b, f}, f.Size, f.Name, cache)
+	r, err := summary.Open(stripeReader{b, f}, f.Size-s.HistoryBytes, f.Name, cache)
 	if err == nil {
 		err = f.hasRows(r.Info().Rows)
 	}
 	return r, BlameBucket(err)
+}
+
+// OpenHistory reads the index of what replaces have changed in a segment. It returns nil if there is nothing.
+func OpenHistory(b bucket.Bucket, s catalog.Segment) (*trail.File, error) {
+	return FileOf[point.Summaries](s).openHistory(b, s.HistoryBytes)
+}
+
+func (f File) openHistory(b bucket.Bucket, size int64) (*trail.File, error) {
+	changes, err := trail.Open(stripeReader{b, f}, f.Size, size, f.Name)
+	return changes, BlameBucket(err)
 }
 
 func (f File) hasRows(found int64) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // Snapshot is a group's state at one position in its log.
@@ -24,6 +25,8 @@ type Snapshot interface {
 	CountLate(from, to int64, job *admit.Job) (int64, error)
 	// CountHidden counts the points of some time that Scan leaves out, since they are erased.
 	CountHidden(from, to int64, job *admit.Job) (int64, error)
+	// History yields the changes that annexes have of the selected meters. It may give erased ones, and those of other times.
+	History(point.Selector) trail.Cursor
 	// CopyBlock writes the bytes of one of the catalog's blocks or annexes, and then checks them.
 	CopyBlock(w io.Writer, name string) error
 	// Prove checks each file with points of some time against its name.

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // readBackCacheBytes holds one path through the index.
@@ -72,6 +73,12 @@ func (l *Labour) readBackSummaries(s catalog.Segment, check summary.Check) (poin
 	if err == nil {
 		check.Pause = l.Job.Yield
 		points, stop, err = f.Check(check, summary.OnDemand(l.ReadAhead(ScanBytes)))
+	}
+	if err == nil && s.HistoryBytes > 0 {
+		var changes *trail.File
+		if changes, err = OpenHistory(home, s); err == nil {
+			err = changes.Check(point.KeyRange{Start: check.Start, End: stop}, l.Job.Yield)
+		}
 	}
 	return points, stop, BlameBucket(err)
 }
@@ -145,10 +152,19 @@ func (l *Labour) VerifyHash(copied catalog.Copy) error {
 	return nil
 }
 
+// HistoryOfCopy visits the changes that the copy of an annex has.
+func (l *Labour) HistoryOfCopy(copied catalog.Copy, visit func(*trail.Change) error) error {
+	changes, err := FileOfCopy(copied).openHistory(l.ReaderOf(catalog.Segment{Source: copied.Source}), copied.HistoryBytes)
+	if err != nil {
+		return err
+	}
+	return BlameBucket(changes.Scan(point.Selector{}).Each(visit))
+}
+
 // ScanCopy visits the points of a copy, in order of meter. Each piece has so many fields or, given 0, all the columns of the file.
 func (l *Labour) ScanCopy(copied catalog.Copy, fields int, visit func(*point.Series) error) error {
 	f := FileOfCopy(copied)
-	r, err := block.Open[point.Series](stripeReader{l.ReaderOf(catalog.Segment{Source: copied.Source}), f}, f.Size, f.Name, block.NewCache(readBackCacheBytes))
+	r, err := block.Open[point.Series](stripeReader{l.ReaderOf(catalog.Segment{Source: copied.Source}), f}, f.Size-copied.HistoryBytes, f.Name, block.NewCache(readBackCacheBytes))
 	if err == nil {
 		err = r.CheckTotals()
 	}

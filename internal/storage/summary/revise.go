@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // A Revision adds points to stored summaries, and takes erased buckets out. One meter's bucket is its unit, since a summary cannot
@@ -31,6 +32,8 @@ type Revision struct {
 	Refuse func(meter []byte, bucket point.Span, times []int64, cause string)
 	// Note, if set, is told of the result's rows in order, and whether they differ from the stored ones.
 	Note func(meter []byte, times []int64, changed bool)
+	// Record, if set, is told in order of each bucket that changes, with no note. Apply then goes on to the end, even with no Writer.
+	Record func(*trail.Change)
 	// Pause is called after each stored chunk.
 	Pause func()
 	// EnoughRows, unless it is 0, ends a revision with no new points at the first meter after the Writer has so many rows.
@@ -124,6 +127,8 @@ type rows struct {
 	from, to int
 }
 
+var noRows = rows{table: new(table)}
+
 // before returns the rows that are stored under an earlier time.
 func (r rows) before(time int64) rows {
 	n, _ := slices.BinarySearch(r.times[r.from:r.to], time)
@@ -195,7 +200,7 @@ func (v *reviser) advance() (err error) {
 func (v *reviser) failure() error {
 	if v.writer != nil {
 		return v.writer.err
-	} else if v.Changed && !v.reviewing {
+	} else if v.Changed && !v.reviewing && v.Record == nil {
 		return errChanged
 	}
 	return nil
@@ -236,6 +241,30 @@ func (v *reviser) note(meter []byte, r rows, changed bool) {
 	}
 }
 
+// record tells Record of each bucket of some new rows. Unless the old rows are none, both are of one bucket.
+func (v *reviser) record(meter []byte, old, fresh rows) {
+	for v.Record != nil && fresh.from < fresh.to {
+		now := fresh.firstBucket()
+		change := &trail.Change{Position: trail.Position{Meter: string(meter), Time: now.start()}, End: now.start() + v.Bucket}
+		for field := range (old.valued() | now.valued()).All() {
+			was, is := old.figures(field), now.figures(field)
+			// Values that have only changed places leave the totals as they were.
+			if was != is || sameParts(old, now) && !sameFigures(old, now, point.FieldSet(0).With(field), true) {
+				change.Fields = append(change.Fields, trail.Field{Index: field, Old: was, New: is})
+			}
+		}
+		v.Record(change)
+		fresh.from = now.to
+	}
+}
+
+func (r rows) figures(field int) trail.Figures {
+	if t := r.total(field); t.count > 0 {
+		return trail.Figures{Count: t.count, Min: t.least, Max: t.greatest, Sum: t.sum}
+	}
+	return trail.Figures{}
+}
+
 func (v *reviser) write(meter []byte, r rows) {
 	switch w := v.writer; {
 	case w == nil:
@@ -261,6 +290,9 @@ func (v *reviser) add(meter []byte, buckets *table) error {
 			taken, v.old.from = fresh.firstBucket(), old.to
 			result := v.resolve(meter, old, taken)
 			v.note(meter, result, result != old)
+			if result != old {
+				v.record(meter, old, result)
+			}
 			v.write(meter, result)
 		case shared:
 			taken = fresh.before(v.old.start())
@@ -269,6 +301,7 @@ func (v *reviser) add(meter []byte, buckets *table) error {
 			points := taken.points()
 			v.Accepted, v.Gained, v.Changed = v.Accepted+points, v.Gained+points, true
 			v.note(meter, taken, true)
+			v.record(meter, noRows, taken)
 			v.write(meter, taken)
 		}
 		fresh.from = taken.to

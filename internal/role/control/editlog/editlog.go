@@ -25,7 +25,7 @@ const (
 	// One of those that has ended stays until so many more have begun, since its sender may ask again.
 	lingering = 512
 
-	maxRequestID = 128
+	maxRequestID, maxMotive = 128, 500
 )
 
 // ErrFutureDelete refuses a delete that would cover no time.
@@ -47,7 +47,7 @@ func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number
 	edit := cluster.Edit{
 		EditRequest: req, Number: view.SpentEdits() + 1,
 		Time: view.Clock.Now(), Horizon: view.Clock.Horizon, State: cluster.EditRunning,
-		Guarded: req.Kind == cluster.EditReplace,
+		Guarded: req.Kind == cluster.EditReplace, KeepsHistory: req.Kind != cluster.EditDelete && view.Format >= cluster.FormatHistory,
 	}
 	if edit.Number > point.MaxEdit {
 		return 0, changes, rpc.Errorf(rpc.Conflict, "the cluster has used up its numbers for edits")
@@ -69,6 +69,8 @@ func validate(req *cluster.EditRequest) error {
 	switch {
 	case req.RequestID == "" || len(req.RequestID) > maxRequestID:
 		return rpc.Errorf(rpc.Invalid, "request_id must have from 1 to %d bytes", maxRequestID)
+	case len(req.Motive) > maxMotive:
+		return rpc.Errorf(rpc.Invalid, "reason may have at most %d bytes", maxMotive)
 	case !deletes && req.Kind != cluster.EditImport && req.Kind != cluster.EditReplace:
 		return rpc.Errorf(rpc.Invalid, "kind must be import, replace or delete")
 	case !deletes && (len(req.Meters) > 0 || req.From != 0 || req.To != 0):
@@ -90,7 +92,7 @@ func validate(req *cluster.EditRequest) error {
 
 func checkRepeat(earlier *cluster.Edit, req *cluster.EditRequest) error {
 	endedAtPresent := earlier.To >= min(earlier.Time, earlier.Horizon) && req.To > earlier.To
-	if earlier.Kind != req.Kind || !slices.Equal(earlier.Meters, req.Meters) || earlier.From != req.From || earlier.To != req.To && !endedAtPresent {
+	if earlier.Kind != req.Kind || earlier.Motive != req.Motive || !slices.Equal(earlier.Meters, req.Meters) || earlier.From != req.From || earlier.To != req.To && !endedAtPresent {
 		return rpc.Errorf(rpc.Conflict, "that request id was used for another request, which made edit %d; choose a new one", earlier.Number)
 	}
 	return nil
@@ -123,22 +125,27 @@ func bytesOf(edit *cluster.Edit) (record, meters int) {
 	for _, meter := range edit.Meters {
 		meters += meterBytes + len(meter)
 	}
-	return recordBytes + len(edit.RequestID) + len(edit.Token), meters
+	return recordBytes + len(edit.RequestID) + len(edit.Token) + len(edit.Motive), meters
 }
 
 // makeWay returns the changes that precede an import or a replace. Summaries keep no versions, so only one replace runs at a time.
 func makeWay(view *cluster.View, next *cluster.Edit) (changes cluster.Edits) {
 	others, recent := 1, uint64(0)
+	// The last replace and the last import that kept no history stay on record, so that answers can go on saying so.
+	unrecorded := map[cluster.EditKind]uint64{}
 	for _, e := range slices.Backward(view.Edits.Records) {
 		if e.Kind == cluster.EditDelete {
 			continue
+		}
+		if !e.KeepsHistory && view.Format >= cluster.FormatHistory {
+			unrecorded[e.Kind] = max(unrecorded[e.Kind], e.Number)
 		}
 		if others++; others <= lingering && (recent == 0 || e.Revision < recent) {
 			recent = e.Revision
 		}
 		if others > KeptOthers {
 			changes.OthersDropped = max(changes.OthersDropped, e.Number)
-			if e.State != cluster.EditRunning && (e.Revision <= recent || len(changes.Spared) >= lingering) {
+			if e.State != cluster.EditRunning && e.Number != unrecorded[e.Kind] && (e.Revision <= recent || len(changes.Spared) >= lingering) {
 				continue
 			}
 			changes.Spared = append(changes.Spared, e.Number)

@@ -168,3 +168,36 @@ func TestARunningImportStaysOnRecord(t *testing.T) {
 		t.Errorf("%d records stay, and %d on a follower", len(r.view.Edits.Records), len(follower.Records))
 	}
 }
+
+func TestAReplaceThatKeptNoHistoryIsNeverForgotten(t *testing.T) {
+	r := newRig(t)
+	r.view.Format = cluster.Format4
+	r.must(cluster.EditRequest{RequestID: "old", Kind: cluster.EditReplace})
+	if until := r.view.Edits.UnrecordedUntil(); until != math.MaxInt64 {
+		t.Errorf("while it runs, its changes are said to end at %d", until)
+	}
+	r.view.Format = cluster.FormatHistory
+	ended := r.view.Clock.Horizon
+	for i := range KeptOthers + 10 {
+		if !r.must(cluster.EditRequest{RequestID: fmt.Sprint(i), Kind: cluster.EditReplace}).KeepsHistory {
+			t.Fatal("a new replace keeps no history")
+		}
+		r.view.Revision++
+		r.view.Clock.Horizon++
+		if until := r.view.Edits.UnrecordedUntil(); until < ended || until == math.MaxInt64 || i < KeptOthers-1 && until != ended {
+			t.Fatalf("after %d more, its changes are said to end at %d, and not %d", i+1, until, ended)
+		}
+	}
+}
+
+func TestAReasonIsPartOfItsRequest(t *testing.T) {
+	r := newRig(t)
+	request := cluster.EditRequest{RequestID: "x", Kind: cluster.EditReplace, Motive: "stuck display"}
+	r.must(request)
+	for motive, want := range map[string]rpc.Code{"another": rpc.Conflict, strings.Repeat("x", maxMotive+1): rpc.Invalid} {
+		request.Motive = motive
+		if _, err := r.begin(request); rpc.CodeOf(err) != want {
+			t.Errorf("the reason %.10q gave %v", motive, err)
+		}
+	}
+}

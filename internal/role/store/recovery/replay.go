@@ -99,7 +99,10 @@ func (r *replayer) Posting(e entry.Posting) error {
 	if !r.surplus || void != nil && r.exact && r.fromState {
 		return nil
 	}
-	return posted.Each(0, r.offerFrom(math.MinInt64))
+	if err := posted.Each(0, r.offerFrom(math.MinInt64)); err != nil {
+		return err
+	}
+	return posted.History(point.Selector{}).Each(r.changes.Add)
 }
 
 func (r *replayer) offerAll(points *batch.Points) (err error) {

@@ -28,6 +28,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // Salvage writes again the points that a copy holds and its group lacks. They take the ways of ordinary live and late writes,
@@ -76,6 +77,7 @@ type salvager struct {
 	engine    *hot.Engine
 	catalog   *catalog.Catalog // the copy's, as far as its log has been replayed
 	waiting   map[destination]*batch.Points
+	changes   trail.Batcher    // those that wait for their points to be sent
 	erasures  catalog.Erasures // the whole cluster's
 	leftover  quarantine.Leftover
 	group     timeline.GroupID // the copy's
@@ -157,6 +159,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 		return v.leftover, quarantine.NotYet(time.Second) // Control may yet take those fields back.
 	}
 	var err error
+	v.changes.Send = v.sendHistory
 	v.disputing = disputeFlags(surplus, s.agent.View())
 	v.engine, v.disputes, err = s.store.OpenCopy(surplus, damaged)
 	if err != nil {
@@ -178,6 +181,9 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 		err = v.sendAll()
 	}
 	if err == nil {
+		err = v.changes.Flush()
+	}
+	if err == nil {
 		err = v.offerDisputes()
 	}
 	if err == nil {
@@ -195,8 +201,12 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 // offerRemains offers the hot points that the damaged files still hold, and adds to the leftover the time of each file that may have held more.
 func (v *salvager) offerRemains(hotFrom int64) error {
 	whole, err := v.engine.Remains(v.offerFrom(hotFrom))
+	var broken []string
+	if err == nil {
+		broken, err = v.engine.RemainsOfHistory(v.changes.Add)
+	}
 	for _, name := range v.damaged {
-		if !slices.Contains(whole, name) {
+		if !slices.Contains(whole, name) || slices.Contains(broken, name) {
 			from, until := v.engine.SpanOf(name)
 			v.leftover.Cover(from, min(until, v.agent.View().Clock.Horizon))
 		}
@@ -237,6 +247,9 @@ func (v *salvager) offerCheckpoint(parting durable.Floors) error {
 	}
 	if err == nil {
 		err = v.offerRemains(c.Below)
+	}
+	if err == nil {
+		err = snap.History(point.Selector{From: c.Below, To: math.MaxInt64}).Each(v.changes.Add)
 	}
 	if err == nil {
 		err = v.sendAll()

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // Leader is one replica that believes that it leads. It calls before ahead of each commit and bucket call.
@@ -108,6 +109,8 @@ func (s snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 
 func (s snapshot) ScanOnTime(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }
 
+func (snapshot) History(point.Selector) trail.Cursor { return trail.Of() }
+
 func (snapshot) CountHidden(int64, int64, *admit.Job) (int64, error) { return 0, nil }
 func (snapshot) CountLate(int64, int64, *admit.Job) (int64, error)   { return 0, nil }
 
@@ -157,6 +160,9 @@ func (l *Leader) List(prefix string, visit func(string, int64) error) error {
 	}
 	return l.Objects.List(prefix, visit)
 }
+
+// StoreHistory implements cold.Group.
+func (l *Leader) StoreHistory([]*trail.Change) (bool, error) { return true, nil }
 
 // StoreLate counts the points, and finds a clash at one time.
 func (l *Leader) StoreLate(points *batch.Points, _ point.Version) (outcomes []point.Outcome, _ error) {

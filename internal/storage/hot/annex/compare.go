@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // A comparison or a merge gives way to other work after pauseRows. Finding and decoding a piece counts for pieceWork of those.
@@ -30,8 +31,11 @@ type Closed struct {
 
 // A Batch is some late points, and what judging them needs.
 type Batch struct {
-	Points   *batch.Points
-	Origins  []Origin // of the points; nil if all are ordinary writes
+	Points  *batch.Points
+	Origins []Origin // of the points; nil if all are ordinary writes
+	// History has, for the points of a replace, a change with only its note. For a salvaged point it has a change that is to be stored in
+	// the point's place.
+	History  []*trail.Change
 	Outcomes []point.Outcome
 	Now      int64      // cluster time
 	Known    *Vacancies // may be nil
@@ -175,7 +179,7 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 	if 2*len(c.meters) > len(c.times) {
 		w.file.WithoutTotals() // Its rows are mostly lone, and such rows seldom share enough cells.
 	}
-	origins := make([]Origin, len(c.places))
+	origins, changes := make([]Origin, len(c.places)), recorder{given: b.History}
 	for at, i := range c.places {
 		origins[at] = b.origin(int(i))
 	}
@@ -190,7 +194,12 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 			}
 			changed := false
 			for ; at < c.firsts[m+1] && c.points.Times[at] == c.times[n]; at++ {
-				outcome := state.take(row, c.points.ValuesOf(at), origins[at])
+				var outcome point.Outcome
+				if origin := origins[at]; origin.History == 0 {
+					outcome = state.take(row, c.points.ValuesOf(at), origin)
+				} else {
+					outcome = changes.take(&state, trail.Position{Meter: c.meters[m], Time: c.times[n]}, row, c.points.ValuesOf(at), origin)
+				}
 				b.Outcomes[c.places[at]], changed = outcome, changed || outcome == point.Stored
 			}
 			if changed {
@@ -205,6 +214,9 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 		}
 	}
 	info, err := w.close()
+	if err == nil {
+		err = changes.appendTo(&body)
+	}
 	if err != nil || w.points+w.amends == 0 {
 		return nil, info, err
 	}

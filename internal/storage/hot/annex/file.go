@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // An annex is a block file whose rows have these columns after the fields. All hold whole numbers.
@@ -85,6 +86,7 @@ type File struct {
 	catalog.Annex
 	// whole has the hidden columns, and points has only the fields.
 	whole, points *block.Reader[point.Series]
+	history       *trail.File // may be nil
 	source        io.ReaderAt
 	body          []byte // nil unless the file is only in memory
 	after         uint64 // the After of its posting, if it has a body
@@ -101,11 +103,19 @@ func (f *File) scanWhole(sel point.Selector) cursor {
 
 // Open returns the annex that a source has, with one holder. The source stays the caller's.
 func Open(a catalog.Annex, source io.ReaderAt, where string, cache *block.Cache) (*File, error) {
-	reader, err := block.Open[point.Series](source, a.Bytes, where, cache)
+	rows := source
+	if a.HistoryBytes > 0 {
+		rows = struct{ io.ReaderAt }{source} // The history proves whose the block is, so it must not pass for a whole sealed file.
+	}
+	reader, err := block.Open[point.Series](rows, a.Bytes-a.HistoryBytes, where, cache)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Annex: a, whole: reader, points: reader.Narrowed(FieldsAmong(reader.Info().Fields)), source: source}
+	changes, err := trail.Open(source, a.Bytes, a.HistoryBytes, where)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{Annex: a, whole: reader, points: reader.Narrowed(FieldsAmong(reader.Info().Fields)), history: changes, source: source}
 	if amends(f) {
 		f.points = f.points.WithOverlap(overlapOf(f.Fields()))
 	}
@@ -117,7 +127,8 @@ func Open(a catalog.Annex, source io.ReaderAt, where string, cache *block.Cache)
 // Of returns the annex of a posting, in memory of its own and with one holder. It fails if the posting is malformed.
 func Of(p entry.Posting, cache *block.Cache) (*File, error) {
 	body := bytes.Clone(p.Body)
-	f, err := Open(catalog.Annex{Block: catalog.Block{Bytes: int64(len(body))}, Amends: p.Amends}, bytes.NewReader(body), "a posting", cache)
+	sizes := catalog.Block{Bytes: int64(len(body)), HistoryBytes: trail.SizeIn(body)}
+	f, err := Open(catalog.Annex{Block: sizes, Amends: p.Amends}, bytes.NewReader(body), "a posting", cache)
 	if err != nil {
 		// The log has its own checksums, so this is no damage that a peer's file could mend.
 		return nil, fmt.Errorf("a posting is malformed: %s", err.Error())
@@ -133,7 +144,8 @@ func Of(p entry.Posting, cache *block.Cache) (*File, error) {
 // describe returns what a catalog lists for a posting, given the description of its body.
 func describe(p entry.Posting, body block.Info) catalog.Annex {
 	a := catalog.Annex{PostedFrom: p.Posted, PostedTo: p.Posted + catalog.PostedUnit, Amends: p.Amends}
-	a.From, a.To, a.Points, a.Bytes = body.From, body.To, p.Points, body.Size
+	a.From, a.To, a.Points, a.Bytes = body.From, body.To, p.Points, int64(len(p.Body))
+	a.HistoryBytes = trail.SizeIn(p.Body)
 	a.Dates = catalog.Dates{FirstDate: p.Date, LastDate: p.Date, PunctualFrom: p.PunctualFrom}
 	a.Name = disk.NameOf(a.Label(), p.Body)
 	return a

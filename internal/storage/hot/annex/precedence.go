@@ -17,6 +17,8 @@ type Origin struct {
 	// Resumed is set if it is salvaged from a history that went on from the group's own. A row of a later replace then has all the
 	// stored row's corrections, or later ones.
 	Resumed bool
+	// History is 0, or counts from 1 in the batch's History.
+	History int32
 }
 
 func (b *Batch) origin(i int) Origin {

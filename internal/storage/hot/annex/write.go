@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // rowWriter writes an annex. It takes rows in order of meter, time and posting. Their Fields name only the points' own columns,
@@ -171,6 +172,9 @@ func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures 
 	for _, f := range inputs {
 		cursors, mostRows = append(cursors, f.reposted(merged.Origin(), latestDate(f, inputs))), mostRows+f.whole.Info().Rows
 	}
+	if slices.ContainsFunc(inputs, func(f *File) bool { return f.history != nil }) {
+		out = trail.NewLinker(out, nil)
+	}
 	w := newRowWriter(out, mostFields(inputs), mostRows)
 	w.file.Link()
 	w.erasures = erasures
@@ -184,7 +188,10 @@ func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures 
 		return merged, 0, err
 	}
 	info, err := w.close()
-	merged.Points, merged.Amends, merged.Bytes = w.points, w.amends, info.Size
+	if err == nil {
+		merged.HistoryBytes, err = writeMergedHistory(out, inputs, merged.Purged, erasures, pause)
+	}
+	merged.Points, merged.Amends, merged.Bytes = w.points, w.amends, info.Size+merged.HistoryBytes
 	return merged, w.doubled, err
 }
 

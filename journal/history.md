@@ -1,0 +1,34 @@
+# Keeping what a correction replaces
+
+**The problem.** A replace destroyed the old value and named no reason, so nobody could explain a bill that had changed. An old value has to be stored in the commit that replaces it. It must then
+pass through merges, going cold, rewrites, mirrors, salvage, backups and restores, expire with its time, and be gone before a delete is `done`. [The format](../docs/formats/history.md) has the rules.
+
+## Options
+
+Only the last was built, so the others' costs are reasoned and not measured.
+
+| Option | Why not, or why |
+|---|---|
+| In the catalog, or in the view | Both are copied whole into checkpoints and manifests, and a replace of a fleet's month changes billions of values |
+| Files of their own in the bucket, like the labels | A hot replace would need the bucket, and a second commit. Sweeps, loans, late uploads, backups and the proof of a purge would each have to learn a new kind of object |
+| Points of shadow meters | Everything would carry them. But every sum, total, listing and feed would have to leave them out, and one that forgot would give a wrong answer |
+| Keep every version of a row in the annexes | Each scan of an annex would pay, and a summary has no place for versions |
+| **At the end of the file that has the new row** | One commit has both. Whatever copies, checks, borrows or deletes the file does the same to its history. Only the four writers of files and the two kinds of salvage had to change |
+
+A file has a row for each of its changes. So the bounds in the catalog, and with them expiry and the proof of a purge, hold for the history with no rule of their own.
+
+Each change carries its edit's token and reason, once for each page, because the record of edits keeps only 2,048 replaces.
+
+A cold replace compares its piece a second time to write the changes. They follow the summaries in the file, so keeping them from the first pass would take memory in proportion to the piece.
+
+## Salvage
+
+Salvage stores rows through the same comparison as a replace, so it could have made its changes afresh. Those would be wrong. A merged annex has only a point's last row, and the rebuilt group may lack the first:
+two corrections of a late point would have become one that "added" it. So salvaged rows make no changes, and the copy's own follow them. An annex cannot be empty, so each goes beside a new row that changes no value.
+
+One thing stays unknown. A replace that comes while its point is lost finds no old value, and says so; the value that salvage brings later is dropped, as it was before.
+
+## What I got wrong
+
+I took an annex's bytes for opaque. But a block's footer has the state of the file's hash, and proves by it that it ends the file of that name. The first simulated seed found every annex with a history damaged
+as soon as it was read from a disk. The history now has that anchor, and a checksum of the block's footer.
