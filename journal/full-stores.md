@@ -46,6 +46,22 @@ Giving lists more weight had made that worse, from 74 ms. A short query now star
 
 One meter's reads of the cold store also waited for a connection, in order of arrival behind all those of the lists. Scans now share the 256 connections fairly. Beside 16 lists, a dozen reads take at most 4 round trips in a test, where they took 12. That was not timed on a distant bucket.
 
+## Results
+
+These are single runs on cores that nothing else used, on a machine that was busy otherwise. Every answer was checked, and none failed. Times are in ms.
+
+| `tools/readers/run.py` | One meter's p99: hot | Both tiers | The writes' worst p99 | A list's median, s | Streamed, MB/s | A store's MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| Before: 64 clients of lists, 16 streams | 74 | 251 | 103 | 42 | 11.8 | 902 of 4,096 |
+| After | 32 | 83 | **190** | 44 | **7.7** | 1,067 |
+| After, with the idea on fetching below | **53** | 89 | 146 | 42 | 6.5 | 1,048 |
+| After: 200 clients of lists, 48 streams | 31 | 59 | 101 | 83 | 1.2 | 417 of 1,024 |
+| After: 64 large sums of cold time, all answered in 27 s | 26 | 59 | 132 | | 15.1 | 651 of 1,024 |
+
+Lists now take 33% of the core, where they had 25, and streams and going cold pay for that.
+`tools/readers/full.py` gave the writes a p99 of 134 to 355 ms, with 4 of 26 windows over 250, and one meter 187 ms. Before, it gave 179 to 347 with 8 such windows, and 106 ms. But that run had made hardly anything cold by its end, so its queries had less to do.
+What a trace still shows there is time stolen by the host, and no wait of live work for a lock that is over 5 ms.
+
 ## What did not help
 
 | Idea | Outcome |
