@@ -32,7 +32,7 @@ faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION WHOM": a fault_ function, 
 # shellcheck disable=SC2034
 cut=()        # the seconds between which zone c is to be cut off. That is left to the network, or to rehearse.sh
 reserve=0     # --reserve-memory of each store
-pause=5       # seconds from that threshold to the start of the load
+pause=5       # least seconds from that threshold to the start of the load
 sampled=0     # 1 records where each host's time goes, which needs Python and a host for each node
 patience=300  # seconds that the cluster has to form
 # shellcheck source=/dev/null
@@ -58,7 +58,8 @@ load_start() {
     ((SECONDS < patience)) || { echo "the cluster did not form in $patience s" >&2 && return 1; }
     sleep 1
   done
-  echo $(($(date -d "$threshold" +%s) + pause))
+  # On a multiple of 10 s, the reports' windows are also those of sample.py.
+  echo $((($(date -d "$threshold" +%s) + pause + 9) / 10 * 10))
 }
 
 # The functions from here to start_node act on the node that its variables line, name, roles and zone describe.

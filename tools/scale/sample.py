@@ -16,7 +16,7 @@ from pathlib import Path
 PERIOD = 10
 TICK = os.sysconf("SC_CLK_TCK")
 STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-WANTED = re.compile(r"^wattshed_(?:call|answer|sync|work|points|peer|relayed|replicas|hot_written|http_request_duration_seconds_(?:sum|count))\S*(?: \S+)+$", re.M)
+WANTED = re.compile(r"^wattshed_(?!budget_ceiling)\S*(?: \S+)+$", re.M)
 
 
 def host() -> dict[str, float]:
