@@ -106,6 +106,9 @@ The model now has such senders. Two members of one group become too slow by 1.8 
 With the slower mean the first cut was too small, and the schemes that evened out its takers put off the second. On the three seeds of unequal machines it refuses 0.09, 0.82 and 1.04%.
 The rule that the stores average 60% or less is gone. It now counts what the moved meters would add to them.
 
+The next run had the same trouble, and the autopilot cut that store only once. The store had no idle time for two minutes, but part of that went to flushes and seals, which did not count, so it never looked short.
+Their lasting mean counts now. The question for one more run of `main.plan` is whether that suffices.
+
 ## What is not known
 
 - A backlog that follows a fault outside the cluster, such as a collector's lost link, still looks like a heatwave. The pause between schemes bounds the cost.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -332,6 +333,16 @@ func TestAStoreIsSparedForAFullCoreButNotForFlushesOrSealing(t *testing.T) {
 	}
 	w.usage["s0004"] = cluster.Usage{CPU: 0.99}
 	w.until(time.Minute, "relief", func() bool { return w.share("s0004") < 0.75 })
+}
+
+func TestAStoreIsSparedIfItsFlushesAndSealsLeaveItNoTimeForLong(t *testing.T) {
+	w := newWorld(t, 1, 30).addCollectors(100, false).form(120)
+	for _, node := range w.view.Nodes {
+		w.usage[node.Name] = cluster.Usage{CPU: 0.72, Background: 0.1, Work: cluster.Work{admit.Flush: 30, admit.Upkeep: 50}}
+	}
+	w.run(40 * time.Second)
+	w.usage["s0004"] = cluster.Usage{CPU: 1, Background: 0.22, Work: cluster.Work{admit.Flush: 60, admit.Upkeep: 140}}
+	w.until(time.Minute, "relief", func() bool { return w.share("s0004") < 0.85 })
 }
 
 func TestStoresThatAreEquallyFullPassNoLoadAround(t *testing.T) {

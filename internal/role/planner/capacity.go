@@ -73,7 +73,7 @@ func (p *Planner) weighEffort(s *nodeState, r *cluster.Report) {
 // since they make do with what is left, and a wider front would not take them over.
 func (s *nodeState) strained() float64 {
 	const least = 0.01
-	return max(least, (s.cpu+s.usage.Work.Chores()-s.stolen)/max(least, 1-s.stolen))
+	return max(least, (s.cpu-s.stolen)/max(least, 1-s.stolen))
 }
 
 // frontMemory is what the planner has seen of the front.

@@ -8,7 +8,8 @@ import (
 )
 
 // A store that is short of processor time passes its leads on by itself, which moves no meter. If it still cannot keep up, control cuts
-// its share of the load, one step at a time. CPU here never includes background work, since that only fills idle time.
+// its share of the load, one step at a time. Background work comes in bursts that fill all idle time. So CPU here has only the lasting mean of the
+// part which every point brings with it.
 
 // A node is strained above the high mark of any resource, and at ease below all the low marks. In between its
 // share of the load holds still, which keeps load from swinging back once it has been shed.
@@ -24,6 +25,8 @@ const (
 	spaceMargin = 0.02
 	// A store above cpuTight, and cpuMargin/2 above the mean, is given nothing more.
 	cpuTight = 0.70
+	// No share is cut if the stores would then average over cpuCrowded.
+	cpuCrowded = 0.80
 	// A store above cpuFull has no time left, whatever else it shows.
 	cpuFull = 0.95
 	// cpuMemory is about how long a node's CPU is averaged over.
@@ -66,7 +69,8 @@ func (s *nodeState) busyness() busyness {
 // observe takes a report's usage. The mean is that of all stores.
 func (s *nodeState) observe(now time.Duration, u cluster.Usage, mean busyness) {
 	s.usage = u
-	elapsed, cpu := min(now-s.pressed.last, maxStrainSteps).Seconds(), max(0, u.CPU-u.Background)
+	elapsed := min(now-s.pressed.last, maxStrainSteps).Seconds()
+	cpu := min(1, max(0, u.CPU-u.Background)+u.Work.Chores())
 	if s.pressed.last == 0 {
 		s.cpu = cpu
 	}
@@ -144,7 +148,7 @@ func (p *Planner) shareToKeep(s *nodeState) float64 {
 	kept := min(max((min(p.mean.cpu, p.meanCPUNow)+cpuMargin/2)/s.busy(), leastKept), keptShare)
 	// Meters that have just moved cost double, so where stores are few and busy, relieving one would overload several.
 	added := 2 * (1 - kept) / float64(max(p.working-1, 1))
-	if p.mean.cpu*(1+added) > cpuTight {
+	if p.mean.cpu*(1+added) > cpuCrowded {
 		return 1
 	}
 	return kept
