@@ -33,9 +33,14 @@ The calm p99 is worse on all three seeds, on one by more than the hold explains.
 
 ## Control, after a stop of all nodes
 
-Its leader refused requests for a confirmed view until it was assured, and each refusal had cost a round of Raft. A store whose deputy was still starting went to control itself. The leader now holds those requests, a crowd of them shares its rounds, and the store asks its deputy again.
+Its leader refused requests for a confirmed view until it was assured, and each refusal had cost a round of Raft. A store whose deputy was still starting went to control itself. So did the peer that it asked next. The leader now holds those requests, a crowd of them shares its rounds, and the store asks its deputy again.
 
 | Packets of the worst member of control | First second | Next |
 |---|--:|--:|
 | 240 nodes, before | 2,250 | 2,135 |
-| 240 nodes, after | 1,343 | 816 |
+| 240 nodes, held and shared | 1,343 | 816 |
+| 240 nodes, and only through deputies | 1,124 | 568 |
+| 999 nodes, held and shared | 5,079 | 2,472 |
+| 999 nodes, and only through deputies | **4,140** | 1,077 |
+
+An earlier commit had 4,628 in the first second at 999 nodes, and the goal is 2,500. What is left is each node's mark, 1,915, and its first views, 1,512. The marks could be spread over two seconds, but an old disk would then run before control had been asked. That is not worth half a core for one second.

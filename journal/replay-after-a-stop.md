@@ -39,7 +39,14 @@ The census of 363 nodes [had collapsed](write-front.md#in-the-simulator) at a zo
 One simulated point stands for 120 there, but a follower that lacks under 1 MB gets it at once, as live work. So each leader sent what stood for 25 MB in one piece, and stood still for over a second. Leaders then gave way to members that were as full.
 
 With the sizes of feeding divided by 120 too, all of the load was stored and nothing was refused. Waits still reached 1.8 and 2.1 s, on leaders that are 80% busy when calm and whose copies of files are still not scaled.
-With a weight of 6, on 6 stores with 60 routers, three seeds had no refusal at the return, and no wait over 0.34 s. So that collapse is the model's. It does show that a stall of all leaders for a second or two, at that load, does not end by itself in 14 s.
+With a weight of 6, on 6 stores with 60 routers, three seeds had no refusal at the return, and no wait over 0.34 s. So the stall is the model's. That it did not end is not.
+
+## A stall of most stores: open
+
+The census's scene `stall` pauses the stores of two zones for 2 s, when they are about 72% busy. With 30 stores and 60 routers, no request was stored whole in the next 16 s, on both of two seeds. With 6 stores, one seed of two had recovered after 12 s.
+
+Leaders give way as they wake, for a delay that has just ended, and 20 to 37 leads move. An heir then has two groups, and cannot keep up. Every request has points for it and is sent again whole, so the other groups take up to 2.7 times the load, as repeats.
+I guessed that the former leader's probation keeps the lead from going back, and let a first probation bid as a last resort. That gained nothing on 6 stores, and was dropped. The next thing to try is that a stop which the followers shared does not count against their leader.
 
 ## Do slow followers make the tail?
 
