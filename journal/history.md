@@ -32,3 +32,14 @@ One thing stays unknown. A replace that comes while its point is lost finds no o
 
 I took an annex's bytes for opaque. But a block's footer has the state of the file's hash, and proves by it that it ends the file of that name. The first simulated seed found every annex with a history damaged
 as soon as it was read from a disk. The history now has that anchor, and a checksum of the block's footer.
+
+## Measured
+
+`BenchmarkAYearOfHistory`: real processes and HTTP, all on two cores of a busy machine, with the cold store on the same host. The meter reports each quarter of an hour, and all but its last week is cold. Each figure is the mean of ten answers.
+
+| Corrections in the year | Rows through `encoding/json` (one run) | Rows appended by hand (three runs) |
+|---|--:|--:|
+| 387 | 21 ms | 11, 11, 14 ms |
+| All 35,040 | 515 ms | 155, 162, 164 ms |
+
+The machine's load differed between the two columns. What the history adds to the time and the bytes of a large replace was not measured.

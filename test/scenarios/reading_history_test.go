@@ -39,6 +39,16 @@ func TestACorrectionKeepsWhatItReplacedInBothTiers(t *testing.T) {
 			expectHistory(r)
 			_, page := r.call(http.MethodGet, path+"&limit=2", "")
 			r.must(localtest.Contains(page, fmt.Sprintf(`"next":"%d:a"`, daysAgo(2).Add(12*time.Hour).UnixNano())))
+			address, form, _ := strings.Cut(r.RouterURLs()[0]+path, "?")
+			posted, err := http.Post(address, "application/x-www-form-urlencoded", strings.NewReader(form))
+			if r.must(err); posted.Body.Close() != nil || posted.StatusCode != http.StatusOK {
+				t.Errorf("a form gave %s", posted.Status)
+			}
+			for _, bad := range []string{"&after=a", "&limit=0", "&limit=50001", "&format=csv", "&meter=a"} {
+				if status, text := r.call(http.MethodGet, path+bad, ""); status != http.StatusBadRequest {
+					t.Errorf("%s gave %d: %s", bad, status, text)
+				}
+			}
 			for page, err := range r.api.History(t.Context(), client.Query{Meters: []string{"a"}, From: daysAgo(3), To: today}) {
 				if r.must(err); len(page.Rows) != 2 || page.Rows[0].Reason != reason || page.Rows[0].Old["load"].Value != 8888 {
 					t.Errorf("the client got %+v", page)

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"encoding/json"
+	"bytes"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -15,19 +15,6 @@ const (
 	defaultHistoryPage, maxHistoryPage = 10_000, 50_000
 	historiesAtOnce                    = 4
 )
-
-// historyRow is one change in the answer of /v1/history.
-type historyRow struct {
-	Meter  string                     `json:"meter"`
-	Time   json.RawMessage            `json:"time"`
-	End    json.RawMessage            `json:"end,omitempty"`
-	Edit   uint64                     `json:"edit"`
-	Edited json.RawMessage            `json:"edited"`
-	Token  string                     `json:"token"`
-	Reason string                     `json:"reason"`
-	Old    map[string]json.RawMessage `json:"old"`
-	New    map[string]json.RawMessage `json:"new"`
-}
 
 // serveHistory answers with a page of what replaces have changed.
 func serveHistory(reader *query.Reader) http.HandlerFunc {
@@ -43,7 +30,10 @@ func serveHistory(reader *query.Reader) http.HandlerFunc {
 			writeReadError(w, err)
 			return
 		}
-		answerJSON(http.StatusOK, func(*http.Request) (any, error) { return f.spellHistory(h), nil })(w, r)
+		body := f.spellHistory(h)
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		_, _ = w.Write(body) // The client has gone.
 	})
 }
 
@@ -58,13 +48,21 @@ func (f *readForm) historyPosition() (after trail.Position) {
 	return trail.Position{Meter: meter, Time: time}
 }
 
-func (f *readForm) spellHistory(h *query.History) json.RawMessage {
-	out := []byte(`{"rows":[`)
+func (f *readForm) spellHistory(h *query.History) []byte {
+	const usualRowBytes = 256
+	out, notes := append(make([]byte, 0, (len(h.Changes)+1)*usualRowBytes), `{"rows":[`...), map[uint64][]byte{}
+	var keys [][]byte
+	for _, name := range h.Fields {
+		keys = append(keys, append(appendJSON(nil, name), ':'))
+	}
 	for i, c := range h.Changes {
 		if i > 0 {
 			out = append(out, ',')
 		}
-		out = appendJSON(out, f.historyRow(c, h.Fields))
+		if notes[c.Edit] == nil {
+			notes[c.Edit] = f.spellNote(c.Note)
+		}
+		out = f.appendChange(out, c, notes[c.Edit], keys)
 	}
 	if out = append(out, ']'); h.More {
 		last := h.Changes[len(h.Changes)-1]
@@ -80,30 +78,38 @@ func (f *readForm) spellHistory(h *query.History) json.RawMessage {
 	if h.Lost != nil {
 		out = (&jsonFormat{form: f}).appendLost(out, h.Lost)
 	}
-	return append(strconv.AppendBool(append(out, `,"complete":`...), h.Lost == nil), '}')
+	return append(strconv.AppendBool(append(out, `,"complete":`...), h.Lost == nil), "}\n"...)
 }
 
-func (f *readForm) historyRow(c *trail.Change, fields []string) historyRow {
-	row := historyRow{
-		Meter: c.Meter, Time: f.precision.appendTime(nil, c.Time), Edit: c.Edit, Edited: f.precision.appendTime(nil, c.Edited),
-		Token: c.Token, Reason: c.Reason, Old: map[string]json.RawMessage{}, New: map[string]json.RawMessage{},
-	}
+// appendChange spells a row. note has what follows its times, which is the same for all of an edit's.
+func (f *readForm) appendChange(dst []byte, c *trail.Change, note []byte, keys [][]byte) []byte {
+	dst = f.precision.appendTime(append(appendJSONText(append(dst, `{"meter":`...), []byte(c.Meter)), `,"time":`...), c.Time)
 	if c.End != 0 {
-		row.End = f.precision.appendTime(nil, c.End)
+		dst = f.precision.appendTime(append(dst, `,"end":`...), c.End)
 	}
-	put := func(into map[string]json.RawMessage, name string, figures trail.Figures) {
-		switch {
-		case figures.Count == 0:
-		case c.End == 0:
-			into[name] = appendValue(nil, figures.Sum, "null")
-		default:
-			into[name] = fmt.Appendf(nil, `{"count":%d,"min":%s,"max":%s,"sum":%s}`,
-				figures.Count, appendValue(nil, figures.Min, "null"), appendValue(nil, figures.Max, "null"), appendValue(nil, figures.Sum, "null"))
+	dst = append(dst, note...)
+	for side, opening := range [...]string{`,"old":{`, `},"new":{`} {
+		dst = append(dst, opening...)
+		for _, field := range c.Fields {
+			if figures := [...]trail.Figures{field.Old, field.New}[side]; figures.Count > 0 {
+				dst = append(appendFigures(append(dst, keys[field.Index]...), figures, c.End != 0), ',')
+			}
 		}
+		dst = bytes.TrimSuffix(dst, []byte{','})
 	}
-	for _, field := range c.Fields {
-		put(row.Old, fields[field.Index], field.Old)
-		put(row.New, fields[field.Index], field.New)
+	return append(dst, "}}"...)
+}
+
+func (f *readForm) spellNote(n trail.Note) []byte {
+	note := f.precision.appendTime(fmt.Appendf(nil, `,"edit":%d,"edited":`, n.Edit), n.Edited)
+	return appendJSON(append(appendJSON(append(note, `,"token":`...), n.Token), `,"reason":`...), n.Reason)
+}
+
+func appendFigures(dst []byte, figures trail.Figures, ofBucket bool) []byte {
+	if !ofBucket {
+		return appendValue(dst, figures.Sum, "null")
 	}
-	return row
+	dst = appendValue(append(appendCount(append(dst, `{"count":`...), figures.Count), `,"min":`...), figures.Min, "null")
+	dst = appendValue(append(dst, `,"max":`...), figures.Max, "null")
+	return append(appendValue(append(dst, `,"sum":`...), figures.Sum, "null"), '}')
 }

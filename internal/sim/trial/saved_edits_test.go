@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 	"github.com/veltra-grid/wattshed/test/editors"
 )
 
@@ -93,6 +96,9 @@ func checkSavedEdits(archive string, h *host) error {
 		return errors.Join(err, fmt.Errorf("the edits on record are %+v", edits))
 	}
 	all := plan.Plan{Scan: point.Selector{From: savedTime(0), To: savedTime(savedSeconds)}}
+	if err := checkSavedHistory(h); err != nil {
+		return err
+	}
 	answer, err := h.reader.Run(context.Background(), all.Grouped(plan.Group{By: []string{editors.Label}}, plan.Summary{}))
 	if err != nil {
 		return err
@@ -108,4 +114,17 @@ func checkSavedEdits(archive string, h *host) error {
 		err = fmt.Errorf("the counts by label are %#v", got)
 	}
 	return err
+}
+
+// checkSavedHistory requires the old values of the archive's replace, or else a warning that it kept none.
+func checkSavedHistory(h *host) error {
+	page, err := h.reader.History(context.Background(), plan.Plan{Scan: point.Selector{To: savedTime(savedEditing)}, Limit: 1}, trail.Position{})
+	if err != nil {
+		return err
+	}
+	warned := slices.ContainsFunc(page.Warnings, func(warning string) bool { return strings.Contains(warning, "kept no old values") })
+	if warned == (len(page.Changes) > 0) {
+		return fmt.Errorf("the history is %+v", page)
+	}
+	return nil
 }
