@@ -352,3 +352,32 @@ func TestAStoreThatReturnsFromACutGetsTimeToReachTheColdStoreAgain(t *testing.T)
 	f.stays(25*time.Second, "its leadership", leads)
 	f.until(10*time.Second, "it hands over", func() bool { return !leads() })
 }
+
+// On one-core machines a second leadership takes a store from 55% to 90%.
+func TestLeadershipsDoNotGoRoundWhereLeadingIsDear(t *testing.T) {
+	f := steadyFarm(t, 12, 0.35)
+	f.leading = 4.5
+	f.run(30 * time.Second)
+	for _, name := range []string{"s0001", "s0004", "s0007", "s0010"} {
+		f.machines[name].speed *= 0.75
+		f.run(40 * time.Second)
+	}
+	for name, leads := range f.census().leads {
+		if leads > 1 {
+			t.Errorf("%s leads %d groups, and is asked for %.0f%% of its CPU", name, leads, 100*f.machines[name].work)
+		}
+	}
+}
+
+func TestAMachineThatStaysSlowIsGivenItsLeadershipBackOnlyOnce(t *testing.T) {
+	f := steadyFarm(t, 15, 0.3)
+	f.leading = 4
+	f.run(30 * time.Second)
+	slow := f.machines["s0004"]
+	slow.speed *= slow.work / 1.05
+	f.until(time.Minute, "it gives way", func() bool { return len(f.gaveWay) > 0 })
+	changes := len(f.changes)
+	if f.run(10 * time.Minute); len(f.changes) > changes+2 || slow.work > 0.97 {
+		t.Errorf("there were more handovers: %+v", f.changes[changes:])
+	}
+}
