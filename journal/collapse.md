@@ -41,6 +41,9 @@ These are single runs of the census, in thousands of simulated points a second. 
 On the 100 machines, `77591951` then ran to the end with a clean audit, through the same faults. It caught up at 5.5 to 5.9 million points a second.
 It still fell to 55% for a minute, while one group had a full leader and no member with time. Collectors that wait for their answers go at the pace of the slowest group, whatever the router does.
 
+**After a stop of all nodes** every router uses its whole first credit at once, which was seconds of a group's work. All routers together now get at most 98,000 points before they have earned more.
+In two seeds of the census, the second second after the start stored 77 and 72 thousand points, against 2 and 40.
+
 ## What lost
 
 | Design | Outcome |

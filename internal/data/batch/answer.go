@@ -16,9 +16,15 @@ const CreditSpan = 150 * time.Millisecond
 // LeastCredit is what a group with time to spare grants a lone caller at the least.
 const LeastCredit = 48 << 10
 
-// FirstCredit is that for one of so many callers, which also assumes it before any answer. Callers seldom all use theirs at once.
-func FirstCredit(callers int) int {
-	return max(1, int(LeastCredit/math.Sqrt(float64(max(callers, 1)))))
+// FirstCredit is what one of so many callers assumes before any answer.
+func FirstCredit(callers int) int { return CreditFloor(callers, 1) }
+
+// CreditFloor returns a part of LeastCredit for one of so many callers. They seldom all use theirs at once. But after an outage they
+// do, and what they send together must not take the group longer than a call may wait.
+func CreditFloor(callers int, part float64) int {
+	const mostForAll = 2 * LeastCredit
+	n := float64(max(callers, 1))
+	return max(1, int(min(part*LeastCredit/math.Sqrt(n), mostForAll/n)))
 }
 
 // FullLoad is the Load of a leader with no time to spare.

@@ -19,7 +19,7 @@ const (
 	// The span is tightSpan while the store has no time to spare. One with ampleSpare waits for disks or links, and needs wideSpan
 	// to be kept busy.
 	tightSpan, wideSpan, ampleSpare = batch.CreditSpan, 2 * batch.CreditSpan, 0.3
-	// The least credit is batch.FirstCredit for an idle store, and falls to one part in tightLeast of that for a full one.
+	// The least credit is batch.FirstCredit for an idle store, and falls to one part in tightLeast for a full one.
 	tightLeast = 16
 	// equalPart of the credit is dealt equally, so routers that all want more come to equal shares.
 	equalPart = 0.2
@@ -65,7 +65,7 @@ func (c *credit) grant(router string, spare float64) int {
 	ease, routers := min(spare/ampleSpare, 1), max(len(c.byRouter), 1)
 	span := float64(tightSpan) + ease*float64(wideSpan-tightSpan)
 	share := (1-equalPart)*c.byRouter[router].points + equalPart*c.all.points/float64(routers)
-	least := max(spare*spare, 1.0/tightLeast) * float64(batch.FirstCredit(routers))
+	least := float64(batch.CreditFloor(routers, max(spare*spare, 1.0/tightLeast)))
 	return int(max(share*span/float64(creditMemory), least, 1))
 }
 
