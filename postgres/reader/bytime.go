@@ -40,7 +40,8 @@ func (s *scan) pointsByTime(chosen choice) error {
 		width = endOfTime // Nothing says where history begins.
 	}
 	for p.done != end {
-		rows, covered, err := p.advance(p.towards(end, width))
+		until := p.towards(end, width)
+		rows, covered, err := p.advance(until)
 		if err != nil {
 			return err
 		}
@@ -52,6 +53,8 @@ func (s *scan) pointsByTime(chosen choice) error {
 			p.room = min(2*p.room, mostRoom)
 		}
 		switch {
+		case rows == 0 && p.done != until: // It has passed a gap, and many rows lie just beyond.
+			width = firstWindow
 		case rows == 0:
 			width *= 32
 		case bytes < p.room/8:
