@@ -70,6 +70,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [levelling-disks](levelling-disks.md) | A new store takes over stored bytes |
 | [a-query-is-a-value](a-query-is-a-value.md) | One plan in place of a method for each question |
 | [limited-tokens](limited-tokens.md) | How does a token see only its own meters, and only while they are its own? |
+| [sql-wrapper](sql-wrapper.md) | Where Go runs beside PostgreSQL, and how aggregates and joins reach the stores |
 | [sql-front](sql-front.md) | How does each SQL connection read with its own token, and do nothing else? |
 | [promql-on-the-stores](promql-on-the-stores.md) | PromQL with the labels, evaluated where the data is |
 | [promql-over-a-fleet](promql-over-a-fleet.md) | PromQL over more meters than its engine holds |
