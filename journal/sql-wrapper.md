@@ -60,6 +60,7 @@ The rows with 400,000 meters were timed by hand, twice each.
 - **Windows of a fixed 1 MiB** took 54 s where a filter kept too few rows to fill the `LIMIT`, since each window decodes every meter's block again. Their room now doubles. That query still takes 9 to 12 s, where a plain scan of the newest hundred took 3.
 - **`/v1/band`** found the dips in 224 ms, since it sums every field. An aggregate of the one field is quicker.
 - **`sum(load * 'infinity')`** gave infinity where points of both signs give NaN. An independent check found it. An infinite constant is now not merged, and an infinite column is an error.
+- **Last rows** dropped the meters that a token limited by label had lost during the range, since `/v1/latest` goes by the range's end. The same check found that. Such a token now reads points.
 - The comparison test first blamed the wrapper for the order of a `ROLLUP`. PostgreSQL 15 drops a sort key that a filter has made constant, over plain tables too.
 - A `go.work` kept the two modules' requirements in step, but made `go mod download` fetch the whole graph.
 

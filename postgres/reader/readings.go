@@ -134,8 +134,16 @@ func (s *scan) lastPoints(chosen choice) error {
 			return first, end, nil
 		},
 	}
-	err := c.copyAll((*client.Client).LatestRuns, chosen, stepping{})
-	if errors.As(err, new(*widenedError)) && !s.out.sentAny {
+	access, err := s.api.Access(s.ctx)
+	if err != nil {
+		return err
+	}
+	// A token that is limited by a label gets no last row of a meter that it has lost, though it may read that meter's earlier points.
+	byLabel := len(access.Labels) > 0
+	if !byLabel {
+		err = c.copyAll((*client.Client).LatestRuns, chosen, stepping{})
+	}
+	if byLabel || errors.As(err, new(*widenedError)) && !s.out.sentAny {
 		err = s.points(chosen)
 	}
 	return explainCold(err, func(time.Duration) (cause, cure string) {

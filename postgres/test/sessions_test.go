@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
@@ -130,6 +131,22 @@ func TestEachRoleReadsWithItsOwnToken(t *testing.T) {
 	own := connect(t, w.database, "wattshed.token="+token)
 	own.expect("SET ROLE analyst; SELECT count(*) FROM readings", "0")
 	own.expectError("SHOW wattshed.token", "42501")
+
+	// A token that is limited by a label keeps the earlier points of a meter that it has lost.
+	switched := time.Now().Add(-time.Hour).Truncate(time.Hour)
+	before, after := switched.Add(-time.Minute).UnixNano(), switched.UnixNano()
+	w.load(points{{"kept", before}: {"load": 1}, {"kept", after}: {"load": 2}, {"lost", before}: {"load": 3}, {"lost", after}: {"load": 4}})
+	w.exec("RESET ROLE")
+	w.label(client.LabelOptions{}, []string{"meter", "from", "feeder"}, []string{"kept", "", "F1"}, []string{"lost", "", "F1"},
+		[]string{"lost", switched.Format(time.RFC3339), "F2"})
+	limited := connect(t, w.database, "wattshed.token="+w.command("token", "create", "f1", "--scope", "read", "--label", "feeder:F1"))
+	localtest.Eventually(t, func() error {
+		_, err := limited.ask("SET ROLE analyst; TABLE readings")
+		return err
+	})
+	limited.expect("SELECT DISTINCT ON (meter) meter, load FROM readings ORDER BY meter, time DESC", "kept|2\nlost|3")
+	limited.expect("SELECT count(*) FROM (SELECT meter, max(time) FROM readings GROUP BY 1) r", "2")
+	limited.expect("SELECT sum(load) FROM readings", "6")
 }
 
 // A router's answer is played back, so that it can say what a healthy cluster never does.

@@ -50,13 +50,21 @@ func (w *world) must(err error) {
 	localtest.Must(w, err)
 }
 
-// command runs the program against the cluster.
-func (w *world) command(args ...string) {
+// command runs the program against the cluster, and returns its standard output.
+func (w *world) command(args ...string) string {
 	w.Helper()
-	output, err := exec.Command(localtest.Binary(w), append(args, "--url", w.cluster.RouterURLs()[0])...).CombinedOutput()
-	if err != nil {
-		w.Fatalf("wattshed %v: %v\n%s", args, err, output)
+	args = append(args, "--url", w.cluster.RouterURLs()[0])
+	if token := w.cluster.ClientConfig().Token; token != "" {
+		args = append(args, "--token", token, "--ca", filepath.Join(w.cluster.CredentialsDir(), "ca.crt"))
 	}
+	var said bytes.Buffer
+	program := exec.Command(localtest.Binary(w), args...)
+	program.Stderr = &said
+	output, err := program.Output()
+	if err != nil {
+		w.Fatalf("wattshed %v: %v\n%s%s", args, err, output, &said)
+	}
+	return strings.TrimSpace(string(output))
 }
 
 type pointKey struct {
