@@ -106,7 +106,7 @@ All of a router's budgets for writes are parts of one. Twelve senders of 30 MB w
 ## What a point costs a router
 
 The door costs nothing that I can measure. `BenchmarkWrite/scattered` took 91, 91 and 96 ns a point at `4c6f07b7`, and takes 92, 93 and 95. Five shapes of calm traffic, three times each, stayed within the noise of a busy host.
-But large requests at 2 M points/s gave 1.46, 1.55 and 1.45 M points a CPU-second at `bf62ea6f`, against 1.24, 1.56 and 1.57 at `4c6f07b7`. The medians differ by 7%, but [a quiet machine](passes.md#against-the-last-release) shows far less.
+But large requests at 2 M points/s gave 1.46, 1.55 and 1.45 M points a CPU-second at `bf62ea6f`, against 1.24, 1.56 and 1.57 at `4c6f07b7`. The medians differ by 7%, but [a quiet machine](passes.md#against-the-last-release) shows 4 to 5%.
 
 With 100 shuffled points a request, on a busy machine, a router took 620 ns a point. A fifth is the one `send` of each answer, a seventh reading, a tenth each parsing and sorting into parcels, and a twentieth each placing, sheets and calls.
 I found nothing over 4% to take out, and left it. JSON went from 505 to 335 ns a reading, by having the decoder check each reading whole. A parser of JSON straight to records, by the shape of the last reading, would be next.

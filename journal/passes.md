@@ -43,20 +43,40 @@ These are a calm store on a one-core machine, in one run before and one after. O
 
 ## Against the last release
 
-Calm large requests had seemed to cost 7% more than at `4c6f07b7`. These are millions of points a CPU-second from `wattshed bench --meters 30000000 --batch 5000 --heat-for 0s --duration 60s`, in turn on a quiet machine.
+Calm large requests had seemed to cost 7% more than at `4c6f07b7`. These are millions of points a CPU-second from `wattshed bench --meters 30000000 --batch 5000 --heat-for 0s --duration 60s`, on a quiet machine.
 
-| Build | Runs | `4c6f07b7` between them |
-|---|--:|--:|
-| `a015c549`, with a stale `default.pgo` | 1.26, 1.37, 1.18 | 1.28, 1.40, 1.25 |
+| How | `4c6f07b7` | With the stale `default.pgo` | With a new one |
+|---|--:|--:|--:|
+| In turn, at `a015c549` | 1.28, 1.40, 1.25 | 1.26, 1.37, 1.18 | |
+| All three at once for 50 s, at `0c01f0b0` | 1.071, 1.200, 1.220 | 1.024, 1.145, 1.166 | 1.024, 1.148, 1.159 |
 
-The medians differ by 1.4%, and runs of one build by 11 to 16%. Two clusters side by side, which share the host's moods, took 681 and 674 ns a point.
-Memory rose from 251 to 264 B a meter. The bound of filed times takes 2 B on each of two replicas, and lay on the heap, where the collector doubles that. It now lies outside.
+Runs in turn differ by 11 to 16% for one build, and from their medians I wrongly concluded that the loss was 1.4%. Runs side by side share the host's moods, and show **4.4 to 5.0%**, against a limit of 3. The new profile gains nothing.
+In the third round all three missed the gate, with a p99 of 289 to 351 ms. These runs are short, so a quarter of their points are a meter's first.
+
+Memory rose from 251 to 264 B a meter. The bound of filed times takes 2 B on each of two replicas, and lay on the heap, where the collector doubles that. It now lies outside, and memory is 256 to 258 B against 250.
+
+## The steady state
+
+One run of `tools/steady` on four cores of a quiet machine, at `0c01f0b0`, in ns a point. The sum was 1,042 before, so with the default windows and large requests nothing measurable was gained.
+
+| Stage | Cost | Floor | Stage | Cost | Floor |
+|---|--:|--:|---|--:|--:|
+| Router | 198 | 77 | Merges of blocks | 72 | 18 |
+| Leader's check and numbers | 65 | 15 | Copies | 35 | 15 |
+| Raft and the log | 31 | 20 | Uploads and the cold store | 53 | 6 |
+| Network between nodes | 46 | 25 | Summaries and their merges | 76 | 12 |
+| Apply, twice | 128 | 20 | Scrubs | 1 | 5 |
+| Flush and checkpoint | 39 | 10 | Queries | 165 | 75 |
+| Seal, with layers | 95 | 25 | Runtime, control and other | 25 | 24 |
+| | | | **Sum** | **1,030** | **347** |
+
+The whole fleet's heatwave passed at 3.99 million points a second, with a worst p99 of 111 ms. The sped-up run missed its gate at 481 ms, near its end, when all four cores were busy.
 
 ## What lost, or was not built
 
 | Option | Verdict |
 |---|---|
-| Upkeep rests while other processes fill the cores | **Lost** (`68751685`). In one pair of runs side by side, the longest wait as data went cold was 272 ms without it and 760 with it. Those waits are for the disk |
+| Upkeep rests while other processes fill the cores | **Lost** (`68751685`). In one pair of runs side by side, the longest wait as data went cold was 272 ms without it and 760 with it. The two runs shared a disk |
 | Pack ids in blocks, or keep them in a roster | It would save 3 to 6% of the bytes, for a new format |
 | Leave ids out of the log, where they are 8.5 of about 20 B | A [resting replica](resting-replica.md) would need the table of meters, which is what it saves |
 | Seal straight from runs' words, without columns | 13 to 40 ns by the profile, for a second coder |
