@@ -30,6 +30,9 @@ The followers' replays were jobs with a weight of 5, so I had ruled them out. Bu
 
 The load is 1 million points a second, and the stores were 70 to 76% busy. The first two rows are single runs, and I did not time the three changes apart. Other work ran on the machine's other cores.
 
+A fourth run, on a later commit and with the machine's load near 300, was worse: 7 of 55 live writes were refused in seconds 10 to 15, and the next window had a p99 of 269 ms.
+One run of 4c6f07b7 right after it had no such refusal, a p99 of 283 and 483 ms, and stores that were 62% busy where these were 75%. That difference is not explained.
+
 **The goal is still missed.** The refusals until second 6 are the wait for the clocks after a stop of over 10 s. After that a live write waits behind the old points that its group has in flight, since a group serves its calls in order.
 In one run whose routers held those to 80 ms, the two windows had a p99 of 241 and 299 ms, at the same throughput.
 
