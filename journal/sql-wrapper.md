@@ -62,6 +62,7 @@ The rows with 400,000 meters were timed by hand, twice each.
 - **`sum(load * 'infinity')`** gave infinity where points of both signs give NaN. An independent check found it. An infinite constant is now not merged, and an infinite column is an error.
 - **Last rows** dropped the meters that a token limited by label had lost during the range, since `/v1/latest` goes by the range's end. The same check found that. Such a token now reads points.
 - The comparison test first blamed the wrapper for the order of a `ROLLUP`. PostgreSQL 15 drops a sort key that a filter has made constant, over plain tables too.
+- The fault test once missed a point that had not been sent yet. In its first 2 s it asked for the first bucket before that was whole. It now waits.
 - A `go.work` kept the two modules' requirements in step, but made `go mod download` fetch the whole graph.
 
 Six bugs were planted by hand, in outer joins, rounding, offsets, duplicates, cut buckets and the sieve. The default 500 queries caught each.

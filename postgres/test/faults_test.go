@@ -98,7 +98,10 @@ func (s *storm) strike(random *rand.Rand) {
 func (s *storm) read(own *session, random *rand.Rand, count func(outcome string)) {
 	for ; !s.stopped.Load(); time.Sleep(10 * time.Millisecond) {
 		// A bucket that begins in the range is whole.
-		known := max(0, time.Duration(s.acknowledged.Load())*tick-2*time.Second)
+		known := time.Duration(s.acknowledged.Load())*tick - 2*time.Second
+		if known < 0 {
+			continue
+		}
 		grain := pick(random, time.Millisecond, 2*time.Second, 2*time.Second)
 		to := s.start.Add(known - time.Duration(random.Int64N(1+int64(known)/2))).Truncate(grain)
 		from := to.Add(-time.Duration(random.Int64N(int64(pick(random, 3*time.Second, 20*time.Second))))).Truncate(grain)
