@@ -122,6 +122,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [check-edits](check-edits.md) | Checking imports, corrections, erasure and labels |
 | [check-final](check-final.md) | What did the last check of the finished code run, and find? |
 | [check-format-5](check-format-5.md) | What broke where doubts, orders, backups and exchanges meet, and are the changed tests as strict? |
+| [check-sql-and-access](check-sql-and-access.md) | Are SQL, limited tokens and the new marks of energy right, and which eased limits came back? |
 | [check-overload](check-overload.md) | What did clients see of the new door, scheduler, relays, front and plan, and are the changed tests as strict? |
 
 ## Structure

@@ -116,7 +116,7 @@ A tester of the fixes, a model that wrote none of these changes, judged them. A 
 
 [A later check](../check-format-5.md#checks-that-had-been-eased) says which of the weaker ones format 5 has restored, and judges the tests that changed with it. [The one after it](../check-overload.md#checks-that-had-been-eased) has the rest.
 
-Two scenarios changed after those checks, and nobody but their editor has judged them.
+Two scenarios changed after those checks. [The next one](../check-sql-and-access.md#checks-that-had-been-eased) has judged them, and the limits that had been eased since.
 
 | Test | Change | Reason |
 |---|---|---|
