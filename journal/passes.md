@@ -51,7 +51,8 @@ Calm large requests had seemed to cost 7% more than at `4c6f07b7`. These are mil
 | All three at once for 50 s, at `0c01f0b0` | 1.071, 1.200, 1.220 | 1.024, 1.145, 1.166 | 1.024, 1.148, 1.159 |
 
 Runs in turn differ by 11 to 16% for one build, and from their medians I wrongly concluded that the loss was 1.4%. Runs side by side share the host's moods, and show **4.4 to 5.0%**, against a limit of 3. The new profile gains nothing.
-In the third round all three missed the gate, with a p99 of 289 to 351 ms. These runs are short, so a quarter of their points are a meter's first.
+In the third round all three missed the gate, with a p99 of 289 to 351 ms. These runs are short, so nearly a third of their points are a meter's first.
+I did not find one cause. In `perf` profiles of a pair that differed by 4.2%, the kernel and the runtime each rose by 0.7% of the whole, and no package by over 0.4%. The table of meters fell by 1.4%.
 
 Memory rose from 251 to 264 B a meter. The bound of filed times takes 2 B on each of two replicas, and lay on the heap, where the collector doubles that. It now lies outside, and memory is 256 to 258 B against 250.
 
