@@ -116,12 +116,13 @@ func (l *link) receiptAt() time.Duration {
 	return l.sentAt + receiptAfter
 }
 
-// usable reports whether calls may go over a link. It greets a peer that is silent.
+// usable reports whether calls may go over a link. It greets a peer that is left out.
 func (r *Relays) usable(l *link, now time.Duration) bool {
-	if l.silent {
+	isOut := l.silent || now < l.outUntil
+	if isOut {
 		r.greet(l, now)
 	}
-	return !l.silent && now >= l.outUntil
+	return !isOut
 }
 
 // greet asks a peer for a frame, at most once in greetingPause.

@@ -248,6 +248,28 @@ func TestARobbedRouterRelaysForNobodyUntilItIsWell(t *testing.T) {
 	})
 }
 
+func TestARouterThatIsLeftOutKnowsThatItsTeamIsBusy(t *testing.T) {
+	for name, strike := range map[string]func(*crowd, *member){
+		"robbed": func(_ *crowd, m *member) { m.SetRobbed(true) },
+		"paused": func(c *crowd, m *member) {
+			m.process.Pause()
+			c.beat(c.routers[:15], c.stores)
+			m.process.Resume()
+		},
+	} {
+		inCrowd(t, func(c *crowd) {
+			left := c.routers[15]
+			strike(c, left)
+			for beat := range 100 {
+				if c.beat(c.routers[:15], c.stores); !left.TeamIsBusy() {
+					t.Errorf("%s: in beat %d it takes its team for idle", name, beat)
+					return
+				}
+			}
+		})
+	}
+}
+
 func TestARelayThatIsCutOffFromAStoreCostsOneWait(t *testing.T) {
 	inCrowd(t, func(c *crowd) {
 		others := c.routers[:15]

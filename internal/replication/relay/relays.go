@@ -77,8 +77,13 @@ func (r *Relays) HasTeam() bool {
 	return len(r.roster.team) > 0
 }
 
-// TeamIsBusy reports whether other routers have lately sent calls through this one. The leaders then have many callers.
+// TeamIsBusy reports whether other routers have lately sent calls through this one, or past it. The leaders then have many callers.
 func (r *Relays) TeamIsBusy() bool { return int64(r.rt.Elapsed()) < r.busyUntil.Load() }
+
+// noteBusy notes that a mate is sending until some time. It needs the lock.
+func (r *Relays) noteBusy(until time.Duration) {
+	r.busyUntil.Store(max(r.busyUntil.Load(), int64(until+busyFor)))
+}
 
 // Passed counts the calls that this router has passed on for others.
 func (r *Relays) Passed() int64 { return r.passed.Load() }
@@ -173,6 +178,8 @@ func (r *Relays) receive(frame *rpc.Request) {
 		l.robbed = flags&isRobbed != 0
 		if flags&wantsReceipt != 0 {
 			r.schedule(l, now)
+			// A router that its mates leave out gets no calls. If it took them for idle, it would leave the beat and call every leader itself.
+			r.noteBusy(now + greetingPause)
 		}
 		for _, it := range items {
 			if frame.Sender().Has(senders[it.leg]) && r.route(l, it, isStale, now) {
@@ -202,7 +209,7 @@ func (r *Relays) route(from *link, it item, isStale bool, now time.Duration) (ow
 		mayPass := !isStale && r.roster.isRouter(r.self) && r.roster.isStore(call.store)
 		if mayPass && r.usable(r.link(call.store), now) {
 			r.passed.Add(1)
-			r.busyUntil.Store(int64(now + busyFor))
+			r.noteBusy(now)
 			r.ask(r.link(call.store), toStore, call, it.body, now)
 		} else {
 			r.bounce(call, now)
