@@ -38,7 +38,7 @@ Two more met the watchdog of ten minutes at the lowest priority. Alone, 12800015
 |---|---|---|
 | `-lasting`, `-ruinous`, `-small-disks`, one of only power cuts and full disks, and an upgrade with edits and backups | `75e809d0` | Every promise held. The upgrade's record was checked again by the mended checker |
 | Edits and backups beside resting replicas | `bff2c1f2` | One answer took 4.07 s |
-| Five floods, one with relays. Four had cores of their own | `75e809d0` to `1b907aa2` | **Each broke the limit of 4 s.** On their own cores, 9 to 124 answers were late, and the worst that was seen took 5.6 s |
+| Five floods, one with relays. Four had cores of their own | `75e809d0` to `1b907aa2` | **Each broke the limit of 4 s.** On their own cores, about 17 to 124 answers were late. The worst that was seen took 5.6 s, on `71394b04` |
 | The first row again | `8bbaaf86` | **Each broke limits on time,** with up to 9,811 late answers. Three missed alerts, two had writes that got no answer from a router, and `-lasting` did not serve through slow syncs and a dead store |
 
 No run lost, doubled or changed a point. The last row shared a few cores at a load of 260 to 380, which probably explains it. **That is not shown:** its repeat on quiet cores was stopped to leave the machine to other tests, and the unanswered writes were not traced.
