@@ -43,3 +43,6 @@ as soon as it was read from a disk. The history now has that anchor, and a check
 | All 35,040 | 515 ms | 155, 162, 164 ms |
 
 The machine's load differed between the two columns. What the history adds to the time and the bytes of a large replace was not measured.
+Nor is there a figure for ordinary work. A live point passes no new code, a late one passes one more comparison, and a file with no change has the same bytes as before.
+
+About 200 editing seeds read the history beside faults, and none failed. Eighty of those, all ruinous, came after the last change to the stores.
