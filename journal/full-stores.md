@@ -54,6 +54,8 @@ These are single runs on cores that nothing else used, on a machine that was bus
 |---|--:|--:|--:|--:|--:|--:|
 | Before: 64 clients of lists, 16 streams | 74 | 251 | 103 | 42 | 11.8 | 902 of 4,096 |
 | After | 32 | 83 | **190** | 44 | **7.7** | 1,067 |
+| After, with connections shared fairly | 39 | 75 | 154 | 42 | 9.6 | 1,177 |
+| After, with the idea on starting below | 44 | 77 | 183 | 39 | 7.9 | 1,060 |
 | After, with the idea on fetching below | **53** | 89 | 146 | 42 | 6.5 | 1,048 |
 | After: 200 clients of lists, 48 streams | 31 | 59 | 101 | 83 | 1.2 | 417 of 1,024 |
 | After: 64 large sums of cold time, all answered in 27 s | 26 | 59 | 132 | | 15.1 | 651 of 1,024 |
@@ -69,6 +71,7 @@ What a trace still shows there is time stolen by the host, and no wait of live w
 | A store has one thread more than it has cores, so a job takes the core for vacant while one live task runs. I tried waiting for that task too, and having no such thread | Over 75 s the middle window's p99 was 111 ms as it is, 100 and 112. One meter's was 73, 74 and 75. Nothing changed |
 | Live work may run for 100 ms before a duty claims its share, in place of 10 | Copies lost a tenth of their floor in the simulator. It was never timed |
 | No ping before a read's answer is overdue | A cut of the bulk connection alone then cost 1.5 s, and its test failed |
+| Every class, and not only short queries, starts beside the one that is furthest behind | Scans still got 4% of the core, where their weight allows 8. I did not find why |
 | The first 8 ms of a small query's fetching do not count against its rank | The classes' times did not move |
 
 ## Streams on a third of a core
