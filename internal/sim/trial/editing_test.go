@@ -189,7 +189,7 @@ func (t *trial) readEdits(owedBefore time.Duration, cutOffs ...int64) {
 	}
 	for _, call := range t.edits.calls {
 		q := editors.Question{Call: call, Span: span}
-		if call == editors.Own {
+		if call == editors.Own || call == editors.OwnCorrections {
 			// A reader whose label has never been imported is rightly refused.
 			if q.Limit = t.edits.LastLabelling(timestampOf(owedBefore)); !q.Limit.Done {
 				continue
