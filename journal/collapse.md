@@ -44,6 +44,20 @@ It still fell to 55% for a minute, while one group had a full leader and no memb
 **After a stop of all nodes** every router uses its whole first credit at once, which was seconds of a group's work. All routers together now get at most 98,000 points before they have earned more.
 In two seeds of the census, the second second after the start stored 77 and 72 thousand points, against 2 and 40.
 
+## On one machine
+
+These are three alternating runs of `75e809d0` and of this work, without PGO.
+
+| | Before | Now |
+|---|--:|--:|
+| 60 routers and 6 stores on three cores, offered 1.5 million: thousand points a second from second 10 to 60 | 150, 201, 182 | 483, 270, 329 |
+| The same in the first 10 s, when every meter is new | 0, 0, 0 | 100, 0, 55 |
+| One store of six with a fiftieth of a core: thousand points that were sent again | 781, 716, 720 | 25, 35, 34 |
+| Runs of a flood with faults in which some write was answered after 4 s | 1 of 3 | 1 of 3 |
+
+So the first 10 s are still lost, and **the late answers are not cured**. In one run of the flood, now, health was also wrong three times, which I did not trace.
+Beside the slow store, no request for the other groups was held up in either version.
+
 ## What lost
 
 | Design | Outcome |
