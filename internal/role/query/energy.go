@@ -34,6 +34,9 @@ const uncoveredWarning = "some readings of a meter lie further apart than its ho
 const outskirtsWarning = "some readings around the range could not be read or searched, so the answer is estimated though it may have no break; " +
 	"ask again later, or choose fewer meters"
 
+// edgesWarning takes the place of outskirtsWarning where the field is no total, and so is never estimated.
+const edgesWarning = "some readings around the range could not be read, so the rows may leave out time at either end; ask again later"
+
 func (r *Reader) energy(ctx context.Context, q plan.Plan, of plan.Energy) (*Answer, error) {
 	s, err := r.energySurvey(of.Field, of.Hold)
 	if err != nil {
@@ -211,8 +214,12 @@ func (b *energyBooks) warn() {
 	if b.unplaced.Breaks > 0 || b.unplaced.Covered != (energy.Amount{}) {
 		b.answer.Warn(uncoveredWarning)
 	}
-	if b.answer.Figures.LacksOutskirts {
+	switch {
+	case !b.answer.Figures.LacksOutskirts:
+	case b.survey.terms.Kind.Quantity.IsTotal():
 		b.answer.Warn(outskirtsWarning)
+	default:
+		b.answer.Warn(edgesWarning)
 	}
 }
 

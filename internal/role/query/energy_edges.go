@@ -162,9 +162,8 @@ func (b *energyBooks) complete(side int) error {
 			}
 		}
 		if !known {
-			if b.survey.terms.Kind.Quantity.IsTotal() {
-				b.all.Estimated, a.Figures.LacksOutskirts = true, true
-			}
+			a.Figures.LacksOutskirts = true
+			b.all.Estimated = b.all.Estimated || b.survey.terms.Kind.Quantity.IsTotal()
 			return err
 		}
 	}

@@ -21,7 +21,7 @@ type Figures struct {
 	plan.Table
 	// TotalValues are known once the answer has ended.
 	TotalValues []point.Value
-	// LacksOutskirts is set if readings around the range of a total could not be read. The whole answer is then an estimate.
+	// LacksOutskirts is set if readings around the range could not be read. The whole answer about a total is then an estimate.
 	LacksOutskirts bool
 }
 

@@ -124,7 +124,7 @@ func (g *grid) check() {
 				rows, failure = answer.Next()
 			}
 			totals := answer.Figures.TotalValues
-			g.require(totals == nil || totals[0] != point.Zero, "%+v lacks readings, and is no estimate: %v", q, err)
+			g.require(totals == nil || totals[0] != point.Zero || !want.Kind.Quantity.IsTotal(), "%+v lacks readings, and is no estimate: %v", q, err)
 			return err
 		}
 		_, refused := errors.AsType[*rpc.Error](err)
