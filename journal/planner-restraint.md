@@ -107,7 +107,7 @@ With the slower mean the first cut was too small, and the schemes that evened ou
 The rule that the stores average 60% or less is gone. It now counts what the moved meters would add to them.
 
 The next run had the same trouble, and the autopilot cut that store only once. The store had no idle time for two minutes, but part of that went to flushes and seals, which did not count, so it never looked short.
-Their lasting mean counts now. The question for one more run of `main.plan` is whether that suffices.
+Their lasting mean counts now. At `b21be7f6` no slow store held up `main.plan` for 500 s, which is one run on other hosts. [It then fell when a store was killed](where-the-time-goes.md#later-runs).
 
 ## What is not known
 

@@ -39,3 +39,8 @@ Each time a full or robbed leader's other members were robbed or full too, so no
 
 In `next.plan` the routers were 56% busy on average before any fault. Clients avoided some that lost only 16 to 27% and were 70% idle. That loaded the others until their hosts throttled them, and after a cut the senders did not catch up.
 How much of that the avoiding caused was not measured. A router now says when it is over 65% busy, and a client that hears so avoids none for 15 s.
+
+## Left-out routers
+
+A robbed router relays for no other. At first that also took it off the beat, so it sent to every store by itself. In `main.plan` a store's messages rose from 1,200 to 2,000 a second, and senders fell 51 s behind.
+Since `b21be7f6` such a router stays on the beat, and the next run held its load at that point.

@@ -134,6 +134,22 @@ The cold store's disk filled near the end.
 
 `heat.plan` also ran, at `a0f910c4`. With regional ids 100 of 156 windows were late, where the release had 8 on quieter hosts. With scattered ids 137 were, and from second 1,320 the stores' disks of 8 GiB were full, so its end says nothing. Both audits were clean.
 
+## Later runs
+
+Each is a single run unless it says otherwise. Half of the hosts lost 20 to 60% of their time for 10 to 30 s at once, and `4c6f07b7` had 13 of 16 windows late in `heat.plan`'s heatwave on them. **No run met the gate.**
+
+| Plan | Commit | What happened | Audit |
+|---|---|---|---|
+| `main.plan` | `f9fab186` | 4 M points/s until second 370. Then one slow store with two leads held all back, and some generators fell over 60 s behind. No query failed; one meter's p99 was 731 ms | Clean |
+| `main.plan` | `a7f5a325` | Fell behind from second 190, by 51 s when it was stopped at 385. [Routers that were left out as relays left the beat](robbed-routers.md#left-out-routers) | None |
+| `main.plan` | `b21be7f6` | 4 M until second 500, with longest waits of 0.4 to 3.6 s. A store was then killed. The first generator fell from 445,000 points/s to 122,000 by second 570, though the store was back at 540, and was at 257,000 at the end. 935,607 batches were not sent, and 861 queries failed | Clean |
+| 15 stores and 9 routers, large scattered requests at 4 M, with a kill, a pause and a hog | `f9fab186`, twice | 54 and 56 of 56 windows late, with a worst p99 of 5.0 and 1.7 s. No query failed | Clean |
+| The same, at the same time on other hosts | `4c6f07b7` | Fell 60 s behind, and 3,405 queries failed | |
+| `next.plan`, regional, 114 stores and 72 routers at 24 M | `f9fab186` | 13 of 13 windows late, with a p99 of 345 to 582 ms before a zone was cut off. Senders then fell 17 s behind and stayed there. Routers bound it; the stores' p99 was 144 ms | Clean |
+| The same hosts, scattered, 158 million meters | `50945a1b` | Routers were 80% busy before the cut, and senders fell 27 to 50 s behind | Clean on 14 of 19 generators; the others were stopped |
+
+In the third run the cold store's disk filled only after the load had ended, so it did not cause the fall. The cause is not traced.
+
 ## The next question
 
-Does a zone's return still stall 195 machines, and does the autopilot now relieve a slow group in time? The simulator's packets and stolen time are fitted to smaller runs, so it cannot say. `next.plan` is the smallest plan that showed the stall, and `main.plan` runs on a part of its hosts.
+Why does the loss of one store in 30 cost two thirds of the throughput, and why does its return not mend that? The kill came while data was going cold, and stores had been short of time for two minutes. The simulator's [stall of most stores](../internal/sim/trial/stall_test.go) may be the same thing.
