@@ -21,13 +21,19 @@ def case() -> tuple[bool, str]:
         return set(glob.glob(c.cold.dir + "/**/*.000000", recursive=True))
 
     assert c.cli("delete --yes --meter a01")[0] == 0 and soon(lambda: state() == "done", 100)
+    for n in c.nodes:  # The original may still merge summaries, which would pass for the copies' objects.
+        n.pause()
+    time.sleep(1)
     before, copy = segments(), Cluster(net=2, cold=c.cold, start=False)
     for old, n in zip(c.nodes * TRIGGER, copy.nodes):
         os.rename(old.dir + ".old", n.dir)
         n.start()
     is_cold = soon(lambda: any("end" in row for row in copy.read(prefix="a01")[2].get("rows", [])), 50 * TRIGGER)
     added = {name for name in segments() - before if os.path.getsize(name)}
+    for n in c.nodes:
+        n.resume()
     assert not TRIGGER or is_cold or "an order that it lacks" in str(copy.status()), copy.status()
+    assert soon(lambda: c.read(prefix="a01")[0] is not None and c.get("/v1/edits")[0] == 200, 30), c.status()
     assert c.read(prefix="a01")[2]["rows"] == [], "the cluster's own reads show the meter"
     return not is_cold and not added, f"the copy has made the meter cold: {is_cold}; it has added {len(added)} objects, and the delete is {state()}"
 
