@@ -4,7 +4,7 @@
 If either runs this release, the command must fail, and `check-cold` must not take the backup for whole.
 If both are old, no code of this release is asked, and it passes (journal/no-fix.md). Needs WATTSHED_RELEASES, as .ci/releases fills it.
 """
-from rig import *
+from _upgrade import *
 
 OLD = os.environ["WATTSHED_RELEASES"] + "/4c6f07b7/wattshed"
 
@@ -15,19 +15,10 @@ def case() -> tuple[bool, str]:
     assert c.cli("import -", stdin=f"r,meter=a01 load=1 {now() - 20 * 86400 * S}\n")[0] == 0
 
     def upgrade(nodes: list) -> None:
-        for n in nodes:
-            n.kill(signal.SIGTERM)
-            n.binary = BIN
-            n.start()
-            assert soon(lambda n=n: call(n.url + "/ready")[0] == 200, 30), f"{n.name} is not ready"
+        upgrade_in_turn(nodes)
         assert c.settle(30)
 
-    def hold(method: str, path: str) -> None:
-        if method == "PUT" and ".sum." in path:
-            copying.set()
-            ordered.wait(15)
-
-    vault = other_service(c, hold)
+    vault = holding_service(c, copying, ordered)
 
     def passes(name: str, router_url: str) -> tuple[bool, bool]:
         copying.clear()

@@ -4,7 +4,7 @@
 The command is paused while the old router shortens the retention and puts it back. A second backup must then be whole.
 With TRIGGER=0 no order is given, and the first is whole too. Needs WATTSHED_RELEASES, as .ci/releases fills it.
 """
-from rig import *
+from _upgrade import *
 
 OLD = os.environ["WATTSHED_RELEASES"] + "/4c6f07b7/wattshed"
 
@@ -13,19 +13,10 @@ def case() -> tuple[bool, str]:
     c, copying, ordered = Cluster(routers=2, apart=True, binary=OLD, flags="--partitions 1 --autopilot=false"), threading.Event(), threading.Event()
     new, old = c.routers
     assert c.cli("import -", stdin=f"r,meter=a01 load=1 {now() - 40 * 86400 * S}\n")[0] == 0
-    for n in [*c.stores, new]:
-        n.kill(signal.SIGTERM)
-        n.binary = BIN
-        n.start()
-        assert soon(lambda n=n: call(n.url + "/ready")[0] == 200, 30), f"{n.name} is not ready"
+    upgrade_in_turn([*c.stores, new])
     assert c.settle(30)
 
-    def hold(method: str, path: str) -> None:
-        if method == "PUT" and ".sum." in path:
-            copying.set()
-            ordered.wait(15)
-
-    command = [BIN, "backup", "--to", other_service(c, hold) + "/backups", "--url", new.url]
+    command = [BIN, "backup", "--to", holding_service(c, copying, ordered) + "/backups", "--url", new.url]
     backup = spawn(command, DIR + "/backup.log")
     assert copying.wait(30)
     backup.send_signal(signal.SIGSTOP)

@@ -4,7 +4,7 @@ nothing. Once it is upgraded they are taken, and settle a break that was stored 
 
 With TRIGGER=0 the cluster begins on this build. Needs WATTSHED_RELEASES, as .ci/releases fills it.
 """
-from rig import *
+from _upgrade import *
 
 OLD = os.environ["WATTSHED_RELEASES"] + "/4c6f07b7/wattshed" if TRIGGER else BIN
 
@@ -15,13 +15,6 @@ def case() -> tuple[bool, str]:
     assert c.cli("settings --field-kind kwh=register")[0] == 0
     assert c.cli("labels import -", stdin="meter,feeder\na,F1\n")[0] == 0
     assert c.send("".join(f"r,meter=a kwh={v} {start + i * 300 * S}\n" for i, v in enumerate([8000, 8004, 120, 123])))[0] == 204
-
-    def upgrade(*nodes: Node) -> None:
-        for n in nodes:
-            n.kill(signal.SIGTERM)
-            n.binary = BIN
-            n.start()
-            assert soon(lambda n=n: call(n.url + "/ready")[0] == 200, 30), f"{n.name} is not ready"
 
     def declare() -> list[tuple[int, dict]]:
         def kinds(**given: str) -> tuple[int, dict]:
@@ -35,7 +28,7 @@ def case() -> tuple[bool, str]:
             kinds(kwh="register:rate=200"),
         ]
 
-    upgrade(*c.stores, r1)
+    upgrade_in_turn([*c.stores, r1])
     if TRIGGER:
         assert c.settle(30)
         early = declare()
@@ -44,7 +37,7 @@ def case() -> tuple[bool, str]:
         left = [c.get("/v1/exchanges", r1, prefix="")[1]["rows"], c.get("/v1/labels", r2, prefix="")[1]["names"], c.get("/v1/settings", r2)[1]["field_kinds"]]
         if left != [[], ["feeder"], {"kwh": "register:rate=100,slack=1"}]:
             return False, f"the refused requests have left {left}"
-    upgrade(r2)
+    upgrade_in_turn([r2])
     taken = soon(lambda: all(code == 200 for code, _ in declare()), 20)
     bill = c.get("/v1/energy", r2, label="feeder:F1", field="kwh", from_=start, to=now())[1]
     exact = [row["value"] for row in bill.get("rows", [])] == [10] and not bill.get("estimated")

@@ -4,7 +4,7 @@ The sound ones must be exact with no mark, and the other once its exchange is de
 
 Promise: what a release stored opens whole, and facts reach cold time. With TRIGGER=0 this program makes the summaries. Needs $WATTSHED_RELEASES.
 """
-from rig import *
+from _upgrade import *
 
 STEPS, EVERY = 5 * 2880, 30
 METERS_WH = {
@@ -23,11 +23,7 @@ def case() -> tuple[bool, str]:
     lines = (f"r,meter={m} kwh={wh(i) / 1000:.3f} {(start + EVERY * i) * S}\n" for m, wh in METERS_WH.items() for i in range(STEPS + 1))
     code, out = c.cli("import -", stdin="".join(lines))
     assert code == 0, out
-    for n in c.nodes:
-        n.kill(signal.SIGTERM)
-    for n in c.nodes:
-        n.binary = c.binary = BIN
-        n.start()
+    upgrade_at_once(c)
     exchange = f"meter,field,at,final,initial\nexchanged,kwh,{start + EVERY * 5004},8035.028,135.028\n"
     assert soon(lambda: c.cli("exchanges import - --time-format unix", stdin=exchange)[0] == 0, 60)
 

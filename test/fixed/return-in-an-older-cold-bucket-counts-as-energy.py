@@ -4,7 +4,7 @@ The release c330190e summarizes both, and the cluster is then upgraded.
 
 Promise: older summaries are marked where they cannot be judged. With TRIGGER=0 this program makes the summaries. Needs $WATTSHED_RELEASES.
 """
-from rig import *
+from _upgrade import *
 
 VALUES = [2, 2.01, *[0.1] * 11, 9999, 0.1, 0.1, 2.08, 2.09]
 
@@ -15,11 +15,7 @@ def case() -> tuple[bool, str]:
     assert c.cli("settings --field-kind kwh=register:rate=200")[0] == 0
     code, out = c.cli("import -", stdin="".join(f"r,meter=a kwh={v} {(start + 30 * i) * S}\n" for i, v in enumerate(VALUES)))
     assert code == 0, out
-    for n in c.nodes:
-        n.kill(signal.SIGTERM)
-    for n in c.nodes:
-        n.binary = c.binary = BIN
-        n.start()
+    upgrade_at_once(c)
     assert soon(lambda: c.read()[0] == len(VALUES), 60)
     [row] = c.get("/v1/energy", meter="a", field="kwh", from_=start * S, to=(start + 3600) * S)[1]["rows"]
     return row["value"] < 0.1 or bool(row.get("estimated")), f"want 0.09 kWh, got {row}"

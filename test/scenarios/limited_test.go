@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,16 +16,7 @@ import (
 
 func TestAReleaseNeverTakesALimitedTokenForAFullOne(t *testing.T) {
 	withEach(t, releases[firstRolling:], func(t *testing.T, release string) {
-		r := &rig{T: t, acked: map[key]bool{}, config: local.Config{
-			Dir: t.TempDir(), Binary: filepath.Join(t.TempDir(), "wattshed"), Stores: 1, Routers: 2, Secure: true,
-		}}
-		r.install(release)
-		var err error
-		r.Cluster, err = local.Start(t.Context(), r.config)
-		r.must(err)
-		t.Cleanup(r.Close)
-		localtest.AwaitAllUp(t, r.Cluster)
-		r.api = localtest.Client(t, r.Cluster)
+		r := startWith(t, release, local.Config{Stores: 1, Routers: 2, Secure: true})
 		r.write(spread(time.Now()))
 
 		token := auth.NewToken()

@@ -38,14 +38,6 @@ func (r *rig) stranger(listen string) *client.Client {
 	return api
 }
 
-func (r *rig) empty(names ...string) {
-	r.Helper()
-	r.kill(names...)
-	for _, name := range names {
-		r.must(os.RemoveAll(r.Process(name).Dir()))
-	}
-}
-
 func (r *rig) rejoin(names ...string) {
 	r.Helper()
 	r.restart(names...)
@@ -72,7 +64,7 @@ func TestANewClusterOnAMembersAddressStaysApart(t *testing.T) {
 	r.must(err)
 
 	for i := range 4 {
-		r.empty("r2")
+		r.wipe("r2")
 		r.rejoin("r2")
 		_, err := r.via("r2").Change(t.Context(), "", client.Change{Split: r.owner("z").ID, At: []string{fmt.Sprint("m", i)}})
 		r.must(err)
@@ -98,7 +90,7 @@ func (r *rig) copyDisks(names ...string) (restore func()) {
 	}
 	r.rejoin(names...)
 	return func() {
-		r.empty(names...)
+		r.wipe(names...)
 		for _, name := range names {
 			r.must(os.CopyFS(r.Process(name).Dir(), os.DirFS(filepath.Join(saved, name))))
 		}
@@ -117,7 +109,7 @@ func TestControlOnOldDisksTakesTheNodesNewerView(t *testing.T) {
 	restore := r.copyDisks("c1", "c2", "c3")
 	r.moveAndWrite(6)
 	restore()
-	r.empty("r2")
+	r.wipe("r2")
 	r.kill("r1", "s1", "s2", "s3", "s4") // so that control is alone with the new router at first
 	r.restart("c1", "c2", "c3", "r2")
 	r.api = r.via("r2")
@@ -137,7 +129,7 @@ func TestANodeWithSchemesThatRecoveryLostStopsAndSaysSo(t *testing.T) {
 	r.moveAndWrite(1)
 	r.must(r.send(r.via("r2"), spread(time.Now())))
 	r.Process("r2").Stop()
-	r.empty("c1")
+	r.wipe("c1")
 	restore()
 	r.restart("c1", "s1", "s2", "s3", "r1")
 	localtest.Eventually(t, func() error {

@@ -35,9 +35,12 @@ func nextRelease(t *testing.T) string {
 
 // startAs runs a cluster of some program, whose processes start again as whichever was installed last.
 func startAs(t *testing.T, program string, settings ...string) *rig {
-	r := &rig{T: t, acked: map[key]bool{}, config: local.Config{
-		Dir: t.TempDir(), Binary: filepath.Join(t.TempDir(), "wattshed"), Routers: 2, Settings: append(settings, "--autopilot=false"),
-	}}
+	return startWith(t, program, local.Config{Routers: 2, Settings: append(settings, "--autopilot=false")})
+}
+
+func startWith(t *testing.T, program string, config local.Config) *rig {
+	config.Dir, config.Binary = t.TempDir(), filepath.Join(t.TempDir(), "wattshed")
+	r := &rig{T: t, acked: map[key]bool{}, config: config}
 	r.install(program)
 	var err error
 	r.Cluster, err = local.Start(t.Context(), r.config)
