@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 )
 
@@ -91,11 +90,6 @@ func (c *Client) Begin(ctx context.Context, i Importing) (edit uint64, err error
 	}
 	var answer struct{ Edit uint64 }
 	err = c.Call(ctx, http.MethodPost, "/v1/edits", request, &answer)
-	// A router that has yet to be upgraded lacks that key, and its cluster needs no consent.
-	if refusal, ok := errors.AsType[*Error](err); ok && i.Restores > 0 && strings.Contains(refusal.Message, `unknown field "restores"`) {
-		i.Restores = 0
-		return c.Begin(ctx, i)
-	}
 	return answer.Edit, err
 }
 

@@ -50,9 +50,6 @@ func least[T float64 | time.Duration](list []Dated[T], from, through int64, usua
 	return value
 }
 
-// RateAt returns the rate that is declared for a time, or 0.
-func (f *Facts) RateAt(t int64) float64 { return least(f.Rates, t, t, 0) }
-
 // IntervalAt returns the interval that is declared for a time, or 0.
 func (f *Facts) IntervalAt(t int64) time.Duration { return least(f.Intervals, t, t, 0) }
 

@@ -107,7 +107,6 @@ const (
 	AtMost
 	Above
 	AtLeast
-	Operators
 )
 
 // Drops reports whether the operation only drops samples, and changes none.
