@@ -25,12 +25,12 @@ const (
 
 func onCommandLine(f *pflag.Flag) bool { return f.Changed && f.Annotations[filledMark] == nil }
 
-// openFlags returns the flags that a weaker source may still set: those that have no value, and no rival with one.
+// openFlags returns the flags that a weaker source may still set: those that have no value, and no excluding flag with one.
 func openFlags(flags *pflag.FlagSet) map[string]*pflag.Flag {
 	open := map[string]*pflag.Flag{}
 	flags.VisitAll(func(f *pflag.Flag) {
-		rivals := strings.Fields(strings.Join(f.Annotations[exclusiveMark], " "))
-		if !f.Changed && !slices.ContainsFunc(rivals, flags.Changed) {
+		excluding := strings.Fields(strings.Join(f.Annotations[exclusiveMark], " "))
+		if !f.Changed && !slices.ContainsFunc(excluding, flags.Changed) {
 			open[f.Name] = f
 		}
 	})

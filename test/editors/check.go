@@ -97,8 +97,8 @@ func (c *checker) mayConflict(change *Change, line Line, p *point) bool {
 	bucket := c.bucketOf(line.Time)
 	return cold && slices.ContainsFunc(c.Changes, func(other Change) bool {
 		erased := slices.Contains(other.Erased.Meters, line.Meter) && other.Erased.From < bucket+int64(c.ColdBucket) && bucket < other.Erased.To
-		rival := c.sentFor(&other, line)
-		return other.Start <= change.End && (erased || rival != sent && rival != [slots]Digits{})
+		clashing := c.sentFor(&other, line)
+		return other.Start <= change.End && (erased || clashing != sent && clashing != [slots]Digits{})
 	})
 }
 

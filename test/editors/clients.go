@@ -71,7 +71,7 @@ type Clock interface {
 
 const (
 	// The two digits that writes and imports send. Either may come first.
-	plainDigit, rivalDigit = 1, 2
+	plainDigit, otherDigit = 1, 2
 	// depth is how many buckets from before the run the clients use, if the cluster retains so many.
 	depth = 24
 )
@@ -168,7 +168,7 @@ func anyFields(random *rand.Rand, digit uint8) Digits {
 
 func (s Settings) anyPlainDigit(random *rand.Rand) uint8 {
 	if random.IntN(12) == 0 && !s.Ruinous {
-		return rivalDigit
+		return otherDigit
 	}
 	return plainDigit
 }

@@ -163,7 +163,7 @@ func (e *Editor) anyPieces(random *rand.Rand, kind Kind) [][]Line {
 func (e *Editor) anyLines(random *rand.Rand, kind Kind, meter string, bucket int64) (lines []Line) {
 	digit := e.anyPlainDigit(random)
 	if kind == Replace {
-		digit = uint8(rivalDigit + 1 + e.turn%(math.MaxUint8-rivalDigit))
+		digit = uint8(otherDigit + 1 + e.turn%(math.MaxUint8-otherDigit))
 	}
 	digits, chosen := anyFields(random, digit), 1<<slots-1
 	if random.IntN(3) == 0 {

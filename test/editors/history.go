@@ -26,7 +26,7 @@ type Settings struct {
 	LateWindow, MaxAge, HotRetention, ColdBucket, ColdRetention time.Duration
 	// Slack is how far cluster time may be ahead of the clients' clock.
 	Slack time.Duration
-	// Ruinous means that a majority may forget changes for a while. Outcomes then prove nothing, and rival values would clash.
+	// Ruinous means that a majority may forget changes for a while. Outcomes then prove nothing, and differing values would clash.
 	Ruinous bool
 }
 

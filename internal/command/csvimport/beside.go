@@ -44,20 +44,20 @@ func (r *Reader) sample(first []string) []string {
 	return first
 }
 
-// witnesses are the columns that are left out, and say how a time is meant.
-type witnesses struct{ halves, offsets []int }
+// timeHints are the columns that are left out, and say how a time is meant.
+type timeHints struct{ halves, offsets []int }
 
-// surveyTimes finds the witnesses in a sample. It fails if the times are all midnight, and another column has the time of day.
+// surveyTimes finds those columns in a sample. It fails if the times are all midnight, and another column has the time of day.
 func (r *Reader) surveyTimes(first []string) error {
 	h := &r.header
 	for _, column := range h.unexplained(len(first)) {
 		switch cell := first[column]; {
 		case halfOfDay.MatchString(cell):
 			if r.holdsOnly(column, halfOfDay.MatchString) {
-				r.witnesses.halves = append(r.witnesses.halves, column)
+				r.timeHints.halves = append(r.timeHints.halves, column)
 			}
 		case r.holdsZones(column, cell):
-			r.witnesses.offsets = append(r.witnesses.offsets, column)
+			r.timeHints.offsets = append(r.timeHints.offsets, column)
 		case !r.times.stated && (clockAlone.MatchString(cell) || isNamed(h.names[column], clockNames)) && r.holdsTheClock(column, first):
 			return fmt.Errorf("line %d: the times are all midnight, but column %d, %q, has %s; name that column with --column time=NAME,date=NAME, or give --time-format",
 				r.peek(0).line, column+1, h.names[column], cell)
@@ -150,7 +150,7 @@ func (r *Reader) checkBeside(cells []string, at time.Time, local bool, dates *na
 			return fmt.Errorf("the date %q has an offset that is not that of %s; give its zone with --tz", cells[h.date], at.Location())
 		}
 	}
-	for _, column := range r.witnesses.halves {
+	for _, column := range r.timeHints.halves {
 		if cell := cells[column]; local && halfOfDay.MatchString(cell) && (cell[0]|' ' == 'p') != (at.Hour() >= 12) {
 			return contradicts(column)
 		}

@@ -307,7 +307,7 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 		return false
 	}
 	row.meterFrom, row.meterTo = int32(p.lastMeter), int32(len(p.meters))
-	if (min(h.date, h.time) >= 0 || p.witnesses.halves != nil || p.witnesses.offsets != nil) && p.checkBeside(cells, time.Unix(0, row.time), true, &p.ownDates) != nil {
+	if (min(h.date, h.time) >= 0 || p.timeHints.halves != nil || p.timeHints.offsets != nil) && p.checkBeside(cells, time.Unix(0, row.time), true, &p.ownDates) != nil {
 		return false
 	}
 	if len(p.watches) > 0 {

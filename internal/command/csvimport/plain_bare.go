@@ -29,7 +29,7 @@ type bareLayout struct {
 func (p *plainReader) bareLayout() bareLayout {
 	h, last := &p.header, len(p.cells)-1
 	simple := h.time >= 0 && h.time != h.meter && max(h.date, h.field, h.unit, h.end) < 0 &&
-		len(p.watches)+len(p.numbers.missing)+len(p.witnesses.halves)+len(p.witnesses.offsets) == 0
+		len(p.watches)+len(p.numbers.missing)+len(p.timeHints.halves)+len(p.timeHints.offsets) == 0
 	if !simple || p.shape.rowNames > 0 || p.named != len(p.cells) || p.widths.lastNumber < last {
 		return bareLayout{}
 	}

@@ -110,7 +110,7 @@ type Reader struct {
 	subheads [][]string
 	// titledUnit is the unit that a title gives the values.
 	titledUnit string
-	witnesses  witnesses
+	timeHints  timeHints
 	dates      namedDays
 	trails     trails
 	// padded is set if the last row that fitted the header ended in spare separators.

@@ -133,7 +133,7 @@ func (w *watch) counts(hash uint32, line int) bool {
 // watchSpare chooses the columns that have to be constant: all that are not imported, ignored, or checked against those that are.
 func (r *Reader) watchSpare(width int) {
 	h := &r.header
-	checked := slices.Concat(r.witnesses.halves, r.witnesses.offsets, []int{h.unit, h.end})
+	checked := slices.Concat(r.timeHints.halves, r.timeHints.offsets, []int{h.unit, h.end})
 	for _, index := range h.unexplained(width) {
 		if slices.Contains(checked, index) || h.restatesRow(index) {
 			continue

@@ -142,7 +142,7 @@ func (z statedZone) bearsOut(at time.Time) bool {
 
 // checkZones fails if a cell of a row contradicts the zone in which its time was read.
 func (r *Reader) checkZones(cells []string, at time.Time, stated *statedZones) error {
-	for _, column := range r.witnesses.offsets {
+	for _, column := range r.timeHints.offsets {
 		if !stated.allow(cells[column], at) {
 			return fmt.Errorf("the time would be read as %s, but column %d, %q, has %s; give that zone with --tz, or put its offset in the time's cell. "+
 				"If the times are in %s all the same, add --column zone=%s", at.Format("15:04 -07:00"), column+1, r.header.names[column], cells[column], at.Location(), noColumn)

@@ -4,11 +4,11 @@ import "github.com/veltra-grid/wattshed/internal/seam/rpc"
 
 var errEntryGone = rpc.Errorf(rpc.Unavailable, "the log no longer has the entry")
 
-// RivalledFrom is durable.Lineage.RivalledFrom for the replica's log.
-func (r *Replica) RivalledFrom(known uint64) uint64 {
+// ContestedFrom is durable.Lineage.ContestedFrom for the replica's log.
+func (r *Replica) ContestedFrom(known uint64) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.lineage.RivalledFrom(known)
+	return r.lineage.ContestedFrom(known)
 }
 
 // EachCommitted passes on the machine's entries from an index up to the last that is committed by now, until visit fails.

@@ -29,9 +29,9 @@ func TestCheckpointsKeepTheLeadershipsThatALineageDrops(t *testing.T) {
 			t.Error(err, failure)
 		}
 		for i, known := range map[uint64]bool{2: true, 1500: true, unsaved: true, unsaved + 1: false, unsaved + 100: false, 3000: true, last: true} {
-			l, own, rival := whole.Around(i), cluster.Stamp{Leadership: i, Index: i}, cluster.Stamp{Leadership: i - 1, Index: i}
-			if l.Allows(own) != known || l.Allows(rival) || l.Denies(own) || len(l) > 2*MaxLineage+2 || l.Newest().ID != last {
-				t.Errorf("%d leaderships around %d allow its entry: %v, and a rival's: %v", len(l), i, l.Allows(own), l.Allows(rival))
+			l, own, other := whole.Around(i), cluster.Stamp{Leadership: i, Index: i}, cluster.Stamp{Leadership: i - 1, Index: i}
+			if l.Allows(own) != known || l.Allows(other) || l.Denies(own) || len(l) > 2*MaxLineage+2 || l.Newest().ID != last {
+				t.Errorf("%d leaderships around %d allow its entry: %v, and another's: %v", len(l), i, l.Allows(own), l.Allows(other))
 			}
 		}
 	})

@@ -121,9 +121,9 @@ func (l Lineage) Newest() Leadership {
 	return l[len(l)-1]
 }
 
-// RivalledFrom returns the first index at which another log may have put an entry in place of this one's, if its leader is no older
+// ContestedFrom returns the first index at which another log may have put an entry in place of this one's, if its leader is no older
 // than that of the entry at known. A term that this lineage skips may have had a leader that lacked anything after known.
-func (l Lineage) RivalledFrom(known uint64) uint64 {
+func (l Lineage) ContestedFrom(known uint64) uint64 {
 	earlier := l.UpTo(known)
 	switch later := l[len(earlier):]; {
 	case len(earlier) == 0 || l.Forgot(known):

@@ -27,11 +27,11 @@ func (c Caller) Store(members Memberships, places []Place, offer witness.State, 
 	judge := func(kept map[string]witness.State) (o Outcome) {
 		took := func(node string) bool {
 			state, answered := kept[node]
-			rival := offer.Record.Term != 0 && (state.Record.After(offer.Record) || state.Record.Leader != offer.Record.Leader)
-			if answered && rival {
+			contested := offer.Record.Term != 0 && (state.Record.After(offer.Record) || state.Record.Leader != offer.Record.Leader)
+			if answered && contested {
 				o.Outranked = max(o.Outranked, state.Record.Term)
 			}
-			return answered && !rival
+			return answered && !contested
 		}
 		silent := those(voters, func(id uint64) bool {
 			return !slices.ContainsFunc(places, func(p Place) bool { return p.Replica == id && took(p.Node) })

@@ -49,8 +49,8 @@ func (a *Agent) SettleClaim(name string) (string, error) {
 	}
 	b := a.canvass(view, name, func(b ballot) bool { return len(b.kept) > b.spare })
 	agreed, _ := commonest(b.kept)
-	_, rivals := commonest(slices.DeleteFunc(slices.Clone(b.kept), func(kept string) bool { return kept == agreed }))
-	if len(b.kept)-rivals <= b.spare {
+	_, dissenters := commonest(slices.DeleteFunc(slices.Clone(b.kept), func(kept string) bool { return kept == agreed }))
+	if len(b.kept)-dissenters <= b.spare {
 		return "", errUnclaimed
 	}
 	return agreed, nil

@@ -35,9 +35,9 @@ type section struct {
 	phase    time.Duration // when in each second of the wall clock the section reports
 }
 
-// untilBeat returns the time to the section's next reports. Wrong clocks only make for more bundles.
-func (s section) untilBeat(now int64) time.Duration {
-	// A node that wakes a little early must not take this beat for the next.
+// untilReports returns the time to the section's next reports. Wrong clocks only make for more bundles.
+func (s section) untilReports(now int64) time.Duration {
+	// A node that wakes a little early must not take this second for the next.
 	const early = bundleWait / 2
 	return reportPause + early - (time.Duration(now)+early-s.phase)%reportPause
 }

@@ -85,6 +85,7 @@ func (a *Agent) checkOffer(addr, id string) error {
 // stopIfOutcast ends the node if err shows that it cannot serve its cluster: the program is too old, or control
 // has gone on without a part of the history that the node holds.
 func (a *Agent) stopIfOutcast(err error) {
+	// Control's refusal has no code of its own: a node of the previous release, which is the one that may be too old, knows only this text.
 	is := func(cause error) bool {
 		return errors.Is(err, cause) || rpc.CodeOf(err) == rpc.Conflict && err.Error() == cause.Error()
 	}

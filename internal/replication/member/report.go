@@ -29,7 +29,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 		report, section := describe(), a.section()
 		pause := reportPause
 		if section.deputy != "" {
-			pause = section.untilBeat(a.Runtime.Now())
+			pause = section.untilReports(a.Runtime.Now())
 		} else if report == nil || !report.Ready {
 			pause = eagerPause
 		}

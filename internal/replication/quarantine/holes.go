@@ -124,8 +124,8 @@ func (c *Copy) bridge(lineage durable.Lineage, index, term uint64, next wal.Entr
 				continue
 			}
 			end := run[len(run)-1]
-			rival := end.Index == next.Index && !same(end, next)
-			if !rival && (best == nil || cmp.Or(cmp.Compare(end.Term, best[len(best)-1].Term), len(run)-len(best)) > 0) {
+			contested := end.Index == next.Index && !same(end, next)
+			if !contested && (best == nil || cmp.Or(cmp.Compare(end.Term, best[len(best)-1].Term), len(run)-len(best)) > 0) {
 				best = run
 			}
 		}

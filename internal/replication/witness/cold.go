@@ -133,7 +133,7 @@ func (c *Cold) exchange(name string, group timeline.GroupID, offer State, rewrit
 		return State{}, err
 	}
 	f := folder{b, fmt.Sprintf("%s%s-%x/%d/", ColdPrefix, view.Cluster, c.Site(), group)}
-	// The read comes before any write, so that a rival's record of the same number stands. Only a write needs the bucket recognized,
+	// The read comes before any write, so that another leader's record of the same number stands. Only a write needs the bucket recognized,
 	// since another has no record for the group's list. If a write is likely, the two requests go side by side.
 	var state State
 	var foreign error

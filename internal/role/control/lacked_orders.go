@@ -53,8 +53,8 @@ func lackedOf(view *cluster.View, entries []cluster.Order, recovers bool) (lacke
 		}
 		last = o.Slot
 		inForce := slices.ContainsFunc(view.Record.Pending, func(p cluster.Order) bool { return p.ID == o.ID && !p.HoldsPlace() })
-		rival := o.Seal != nil && o.Incarnation != view.Incarnation || o.Grown && !inForce
-		if rival && !recovers || !o.Blank() && !o.VoidedBy(entries) && !inForce {
+		foreign := o.Seal != nil && o.Incarnation != view.Incarnation || o.Grown && !inForce
+		if foreign && !recovers || !o.Blank() && !o.VoidedBy(entries) && !inForce {
 			lacked = append(lacked, o)
 		}
 	}

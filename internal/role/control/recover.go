@@ -214,8 +214,8 @@ func (r replicaData) outranks(other replicaData) bool {
 // partsFrom reports whether other has committed up to r's end or beyond, and r's log cannot belong
 // to that history.
 func (r replicaData) partsFrom(other replicaData) bool {
-	rival := r.LastTerm == other.LastTerm && r.Leadership != other.Leadership && r.Leadership != 0 && other.Leadership != 0
-	return r.LastIndex <= other.Commit && (r.LastTerm > other.LastTerm || rival)
+	contested := r.LastTerm == other.LastTerm && r.Leadership != other.Leadership && r.Leadership != 0 && other.Leadership != 0
+	return r.LastIndex <= other.Commit && (r.LastTerm > other.LastTerm || contested)
 }
 
 // assessment lists the replicas and copies that remain of a group that may need rebuilding.

@@ -20,7 +20,7 @@ func (b *Batch) TakeCoded(a *Answer, cells int) {
 	top, err := a.plain.least()
 	if top != nil && (top.in.rows == nil || top.in.at == 0) {
 		before := b.cells
-		if size := b.countAlone(a, top.coded, a.plain.rivalMeter(), cells); size > 0 {
+		if size := b.countAlone(a, top.coded, a.plain.runnerUpMeter(), cells); size > 0 {
 			b.answer, b.coded = a, append(b.coded, top.coded[:size]...)
 			b.runs = append(b.runs, batchRun{coded: true, end: len(b.coded)})
 			a.spend((b.cells - before) / runWork)
@@ -33,11 +33,11 @@ func (b *Batch) TakeCoded(a *Answer, cells int) {
 }
 
 // countAlone adds the cells of the first runs of a page's body, up to a limit, and returns their bytes. Each is the only run of
-// its meter, which lies below any rival. The page's last meter may go on in the next.
-func (b *Batch) countAlone(a *Answer, body, rival []byte, cells int) (size int) {
+// its meter, which lies below those of all other streams. The page's last meter may go on in the next.
+func (b *Batch) countAlone(a *Answer, body, runnerUp []byte, cells int) (size int) {
 	var this, following run
 	rest, err := this.cut(body)
-	for err == nil && b.cells < cells && (rival == nil || bytes.Compare(this.meter, rival) < 0) {
+	for err == nil && b.cells < cells && (runnerUp == nil || bytes.Compare(this.meter, runnerUp) < 0) {
 		end := len(body) - len(rest)
 		if rest, err = following.cut(rest); err != nil || bytes.Equal(this.meter, following.meter) {
 			break
@@ -57,8 +57,8 @@ func (r *run) rows() int {
 	return column.Rows(r.chunk[max(0, fieldBytes):])
 }
 
-// rivalMeter returns an id below which no stream but the first has a row left, or nil if there is no other stream.
-func (m *merger) rivalMeter() (least []byte) {
+// runnerUpMeter returns an id below which no stream but the first has a row left, or nil if there is no other stream.
+func (m *merger) runnerUpMeter() (least []byte) {
 	for _, s := range m.streams[1:min(3, len(m.streams))] {
 		if least == nil || bytes.Compare(s.head.meter, least) < 0 {
 			least = s.head.meter

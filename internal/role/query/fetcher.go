@@ -125,7 +125,7 @@ func (f *fetcher) portion(first bool) int {
 
 // fill starts the calls that there is room for. Each stream sets aside one more page before those behind it may borrow.
 func (f *fetcher) fill() {
-	credit := f.answer.reader.shares.loanLimit() - f.borrowed
+	credit := f.answer.reader.shares.readAheadLimit() - f.borrowed
 	for i, p := range f.ahead {
 		bytes := min(p.allowance, f.portion(i == 0))
 		switch {
@@ -175,7 +175,7 @@ func (f *fetcher) start(p *pages, r room) {
 	if priority.spent > 0 && priority.large {
 		p.req.work = min(pageGrowth*p.req.work, f.answer.reader.pageWork)
 		req.work = p.req.work
-		req.farBytes = max(leastPageBytes, f.share()+f.answer.reader.shares.loanLimit()/4/max(1, f.streams))
+		req.farBytes = max(leastPageBytes, f.share()+f.answer.reader.shares.readAheadLimit()/4/max(1, f.streams))
 	}
 	if !p.partial {
 		req.sieve, req.shared = f.sieve, firstRanges(rangesFrom(f.shared, req.resume.meter), maxShared)

@@ -100,9 +100,9 @@ func (m *merger) next() (*Rows, error) {
 	if top == nil {
 		return nil, err
 	}
-	from, to := top.in.at, max(top.in.at+1, top.in.rows.reach(top.in.at, m.rivalTime()))
+	from, to := top.in.at, max(top.in.at+1, top.in.rows.reach(top.in.at, m.runnerUpTime()))
 	if !top.in.rows.Raw() && !m.endsMeter() {
-		// The last of these may reach over the rival's row, or be continued on the group's next page.
+		// The last of these may reach over the next stream's row, or be continued on the group's next page.
 		to--
 		if to == from {
 			return m.fold(top)
@@ -112,22 +112,22 @@ func (m *merger) next() (*Rows, error) {
 	return m.part.view(top.in.rows, from, to), nil
 }
 
-// rivalTime returns the earliest time at which another stream has the first one's meter, or math.MaxInt64.
-func (m *merger) rivalTime() int64 {
-	rival := int64(math.MaxInt64)
+// runnerUpTime returns the earliest time at which another stream has the first one's meter, or math.MaxInt64.
+func (m *merger) runnerUpTime() int64 {
+	runnerUp := int64(math.MaxInt64)
 	for _, s := range m.streams[1:min(3, len(m.streams))] {
 		if bytes.Equal(s.head.meter, m.streams[0].head.meter) {
-			rival = min(rival, s.head.time)
+			runnerUp = min(runnerUp, s.head.time)
 		}
 	}
-	return rival
+	return runnerUp
 }
 
 // endsMeter reports whether the first stream's run is known to be the last that any stream has of its meter.
 func (m *merger) endsMeter() bool {
 	var following run
 	_, err := following.cut(m.streams[0].page.body)
-	return err == nil && !bytes.Equal(following.meter, m.streams[0].head.meter) && m.rivalTime() == math.MaxInt64
+	return err == nil && !bytes.Equal(following.meter, m.streams[0].head.meter) && m.runnerUpTime() == math.MaxInt64
 }
 
 // newest returns the newest row of the next meter. It does not copy a meter's only point.

@@ -68,8 +68,8 @@ func newShares(rt sched.Runtime, all *admit.Budget) *shares {
 	return s
 }
 
-// loanLimit returns how much one large answer may borrow to read ahead.
-func (s *shares) loanLimit() int {
+// readAheadLimit returns how much one large answer may borrow to read ahead.
+func (s *shares) readAheadLimit() int {
 	return int(min(mostAhead, s.ahead.Ceiling()/max(1, s.borrowers.Load())))
 }
 

@@ -314,7 +314,7 @@ func (c *conn) lend(seen []byte) {
 	c.state = lent
 	c.mu.Unlock()
 	select {
-	case c.server.returns <- &loan{Conn: c.stream, owner: c, seen: seen}:
+	case c.server.returns <- &lentConn{Conn: c.stream, owner: c, seen: seen}:
 	case <-c.server.closed:
 		c.abort()
 	}

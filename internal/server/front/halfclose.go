@@ -92,7 +92,7 @@ func (e *earlyAnswer) probe(stream io.Writer) bool {
 }
 
 // Write leaves out what has been sent ahead.
-func (l *loan) Write(p []byte) (int, error) {
+func (l *lentConn) Write(p []byte) (int, error) {
 	l.early.mu.Lock()
 	skip := min(l.early.sent, len(p))
 	l.early.sent, l.early.begun = l.early.sent-skip, !bytes.HasPrefix(p, []byte(interimStart))
@@ -107,7 +107,7 @@ func (l *loan) Write(p []byte) (int, error) {
 }
 
 // awaitLeaving follows the end of the caller's stream. It returns io.EOF once the caller has left, or the error of a deadline.
-func (l *loan) awaitLeaving() error {
+func (l *lentConn) awaitLeaving() error {
 	raw, err := l.owner.socket.polled.SyscallConn()
 	if err != nil || !l.early.probe(l.Conn) {
 		return io.EOF

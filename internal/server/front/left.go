@@ -10,13 +10,13 @@ import (
 // leavingProbes is how many bytes a caller whose stream has ended must take to count as still listening.
 const leavingProbes = 4
 
-type loanKey struct{}
+type lentKey struct{}
 
 // CallerLeft reports whether a request's caller has stopped waiting for the answer. The request's context ends then too, but
 // only some time later. CallerLeft asks the socket, so it is right at once in a process that has just woken from a pause.
 // It takes a second if the caller has only finished sending.
 func CallerLeft(request context.Context) bool {
-	l, lent := request.Value(loanKey{}).(*loan)
+	l, lent := request.Value(lentKey{}).(*lentConn)
 	if !lent || !l.shows(unix.POLLRDHUP) {
 		return request.Err() != nil
 	}
@@ -35,7 +35,7 @@ func CallerLeft(request context.Context) bool {
 }
 
 // shows reports whether the socket has one of the events, or is reset or closed.
-func (l *loan) shows(events int16) bool {
+func (l *lentConn) shows(events int16) bool {
 	ready := 0
 	raw, err := l.owner.socket.polled.SyscallConn()
 	if err == nil {

@@ -124,15 +124,15 @@ func New(config Config) (*Server, error) {
 		if connContext != nil {
 			ctx = connContext(ctx, stream)
 		}
-		ctx = context.WithValue(ctx, earlyKey{}, &stream.(*loan).early)
-		ctx = context.WithValue(ctx, loanKey{}, stream)
-		return context.WithValue(ctx, connKey{}, stream.(*loan).owner)
+		ctx = context.WithValue(ctx, earlyKey{}, &stream.(*lentConn).early)
+		ctx = context.WithValue(ctx, lentKey{}, stream)
+		return context.WithValue(ctx, connKey{}, stream.(*lentConn).owner)
 	}
 	s.HTTP.ConnState = func(stream net.Conn, state http.ConnState) {
-		switch head := &stream.(*loan).owner.longHead; state {
+		switch head := &stream.(*lentConn).owner.longHead; state {
 		case http.StateActive: // before net/http reads on in the background, where it may meet the stream's end
 			head.finish()
-			stream.(*loan).early.reset()
+			stream.(*lentConn).early.reset()
 		case http.StateIdle, http.StateHijacked:
 			head.end()
 		}
@@ -212,7 +212,7 @@ func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.
 	}
 	if stream, buffered, err := controller.Hijack(); err == nil {
 		unread, _ := buffered.Peek(buffered.Reader.Buffered())
-		c.keep(append(unread[:len(unread):len(unread)], stream.(*loan).seen...))
+		c.keep(append(unread[:len(unread):len(unread)], stream.(*lentConn).seen...))
 	}
 }
 
@@ -290,7 +290,7 @@ func (a accepting) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
-	return &loan{Conn: c.stream, owner: c}, nil
+	return &lentConn{Conn: c.stream, owner: c}, nil
 }
 
 func (a accepting) Close() error {

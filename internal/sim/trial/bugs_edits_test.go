@@ -36,7 +36,7 @@ var editBugs = []bug{
 		{"storage/cold/history.go", "c.Shows(change)", "c != nil"},
 	}},
 	{"a write that was stored and erased is a conflict", directed(trialFolder, "TestAWriteThatWasStoredAndThenErasedIsNoConflict"), []edit{
-		{"role/store/rivals.go", "d.From <= time && time < d.To", "time < d.From"},
+		{"role/store/conflict_causes.go", "d.From <= time && time < d.To", "time < d.From"},
 	}},
 	{"an import's conflict is final after an unanswered attempt", directed(trialFolder, "TestAnImportIsToldNoConflictAfterAnUnansweredAttempt"), []edit{
 		{"role/store/import.go", "return nil, errUnanswered", ""},

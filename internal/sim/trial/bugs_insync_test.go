@@ -38,7 +38,7 @@ var insyncBugs = []bug{
 		{"replication/insync/store.go", ">= writeQuorum(m)", ">= 1"},
 	}},
 	{"take a later record for one's own", storeRule, []edit{
-		{"replication/insync/store.go", "return answered && !rival", "return answered"},
+		{"replication/insync/store.go", "return answered && !contested", "return answered"},
 	}},
 	{"a candidate stores no term", directed(trialFolder, "TestACandidateAsksForNoVoteUntilItsTermIsStored"), []edit{
 		{"replication/consensus/election.go", "len(r.memberships().Witnesses()) > 0 {", "false {"},

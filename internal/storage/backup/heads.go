@@ -70,7 +70,7 @@ func quietOf(m *catalog.Manifest) int64 {
 	if m.Cluster == nil {
 		return 0
 	}
-	return int64(objstore.QuietBeats * objstore.Beat(&m.Cluster.Settings))
+	return int64(objstore.QuietPeriods * objstore.ManifestPeriod(&m.Cluster.Settings))
 }
 
 // outranks reports whether the history h is beyond doubt the one to restore, and not the other. The other must have ended long before. It

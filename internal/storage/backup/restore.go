@@ -402,7 +402,7 @@ func (p *Plan) Silence(now int64) time.Duration {
 		return 0
 	}
 	const slack = 2 * time.Second
-	return objstore.Beat(settings)*5/4 + slack
+	return objstore.ManifestPeriod(settings)*5/4 + slack
 }
 
 // ErrSourceRuns refuses a restore from the bucket of a cluster that would delete what the restored one has yet to copy.

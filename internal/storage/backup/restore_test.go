@@ -228,11 +228,11 @@ func TestADeepCheckFindsDamageInAnyByteOfABlock(t *testing.T) {
 
 func TestARestoreWatchesItsSourceWhateverTheClocksSay(t *testing.T) {
 	r := coldtest.New(t, time.Hour)
-	beat, rivals := objstore.Beat(&r.Config), objstore.RivalWait(&r.Config)
+	period, rivals := objstore.ManifestPeriod(&r.Config), objstore.RivalWait(&r.Config)
 	// Its cluster time has stood still since 0, as without control.
 	putManifest(r, 1, &catalog.Manifest{Catalog: catalog.Catalog{Format: cluster.Format2, Receipt: catalog.Receipt{Clock: r.Clock}}})
 	for ahead, watches := range map[time.Duration]bool{0: true, time.Hour: true, rivals + time.Second: false} {
-		if wait := planOf(r).Silence(r.Clock + int64(ahead)); wait > beat != watches {
+		if wait := planOf(r).Silence(r.Clock + int64(ahead)); wait > period != watches {
 			t.Errorf("by a clock that is %v past the last manifest, a restore waits %v", ahead, wait)
 		}
 	}

@@ -144,13 +144,13 @@ func (c *Compaction[T]) moveMeter() {
 		}
 	}
 	for w := c.writer; w.err == nil && len(c.queue) > 0; {
-		last, rival := len(c.queue)-1, int64(math.MaxInt64)
+		last, runnerUp := len(c.queue)-1, int64(math.MaxInt64)
 		in := c.queue[last]
 		if last > 0 {
-			rival = c.queue[last-1].time()
+			runnerUp = c.queue[last-1].time()
 		}
 		c.queue = c.queue[:last]
-		if err := c.moveBefore(in, rival); err != nil {
+		if err := c.moveBefore(in, runnerUp); err != nil {
 			w.err = err
 		}
 		if in.has(c.meter) {
@@ -168,7 +168,7 @@ func (c *Compaction[T]) enqueue(in *compactInput[T]) {
 }
 
 // moveBefore moves the rows of the input's chunk that come before another input's next. A row that both have fails in the Writer.
-func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error) {
+func (c *Compaction[T]) moveBefore(in *compactInput[T], runnerUp int64) (err error) {
 	w, f := c.writer, in.chunks.file
 	if len(in.times) == 0 {
 		if !f.hasTotals() && w.keepsTotals() {
@@ -177,7 +177,7 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 			}
 		}
 		// A long chunk would grow into a row of the same grain.
-		if rows := column.Rows(in.chunk.body); rows >= longChunk && f.info.To <= point.AlignDown(rival, grain) && w.wouldCut(in.chunk) {
+		if rows := column.Rows(in.chunk.body); rows >= longChunk && f.info.To <= point.AlignDown(runnerUp, grain) && w.wouldCut(in.chunk) {
 			w.copyChunk(in.chunk, rows, f.info)
 			return in.advance()
 		}
@@ -189,8 +189,8 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 		in.rows = len(in.times)
 	}
 	all, rows, part := in.rows, len(in.times), in.piece
-	if in.times[rows-1] >= rival {
-		rows, _ = slices.BinarySearch(in.times[1:], rival)
+	if in.times[rows-1] >= runnerUp {
+		rows, _ = slices.BinarySearch(in.times[1:], runnerUp)
 		rows++
 	}
 	if from := all - len(in.times); rows < all {

@@ -164,13 +164,13 @@ func (m *merge[T]) clearRun(top *mergeHead[T]) int {
 	if len(m.queue) == 1 {
 		return end
 	}
-	rival := m.queue[1]
-	next := rival.times[rival.taken]
-	if next > top.times[end-1] || !bytes.Equal(rival.meter, top.meter) {
+	runnerUp := m.queue[1]
+	next := runnerUp.times[runnerUp.taken]
+	if next > top.times[end-1] || !bytes.Equal(runnerUp.meter, top.meter) {
 		return end
 	}
 	end, tied := slices.BinarySearch(top.times, next)
-	if tied && top.cursor < rival.cursor {
+	if tied && top.cursor < runnerUp.cursor {
 		end++
 	}
 	return max(end, top.taken+1)

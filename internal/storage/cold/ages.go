@@ -15,8 +15,8 @@ const (
 	// A merge joins up to fanIn segments. A level that would join fewer than minFanIn is not worth a rewrite.
 	fanIn    = 32
 	minFanIn = 4
-	// A cluster that runs undisturbed writes a manifest within silentBeats.
-	silentBeats = 3
+	// A cluster that runs undisturbed writes a manifest within silentPeriods.
+	silentPeriods = 3
 )
 
 // ages are the cold tier's widths and pauses, which all follow from the cluster's settings.
@@ -34,8 +34,8 @@ type ages struct {
 	scrub time.Duration
 	// retry is the pause after a failure.
 	retry time.Duration
-	// beat is the time between two manifests of a group that does not change. watch is the time between two checks of the bucket's mark.
-	beat, watch time.Duration
+	// period is the time between two manifests of a group that does not change. watch is the time between two checks of the bucket's mark.
+	period, watch time.Duration
 	// late is the least time between two copies of new postings. Each costs a manifest.
 	late time.Duration
 	// wait is how long a process must have met no rival before it deletes objects that it did not upload.
@@ -50,8 +50,8 @@ func agesOf(s *cluster.Settings) ages {
 	a := ages{grace: min(15*time.Minute, s.ColdRetention/32), scrub: min(month, s.ColdRetention)}
 	a.lag = max(a.grace, min(s.LateWindow+s.FloorStep()+s.Pulse(), s.ColdRetention/32))
 	a.sweep, a.retry = 8*a.grace, min(time.Minute, width/8)
-	a.beat, a.wait = objstore.Beat(s), objstore.RivalWait(s)
-	a.watch, a.late = min(a.beat, 10*time.Second), a.beat/2
+	a.period, a.wait = objstore.ManifestPeriod(s), objstore.RivalWait(s)
+	a.watch, a.late = min(a.period, 10*time.Second), a.period/2
 	for previous := time.Duration(0); width/minFanIn >= previous; width = multipleWithin(width, min(widest, fanIn*min(width, month))) {
 		a.widths, previous = append(a.widths, int64(width)), width
 	}

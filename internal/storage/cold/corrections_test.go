@@ -188,7 +188,7 @@ func TestMarksThatMatchByChanceAreNoEvidence(t *testing.T) {
 	}
 }
 
-func TestFillingGapsDropsNoReadingOffTheBeat(t *testing.T) {
+func TestFillingGapsDropsNoReadingOffTheirPace(t *testing.T) {
 	var regular []int64
 	for ms := int64(20); ms < 1000; ms += 50 {
 		regular = append(regular, ms)
@@ -198,7 +198,7 @@ func TestFillingGapsDropsNoReadingOffTheBeat(t *testing.T) {
 			r := newEditRig(t, false)
 			r.commit(loadsAt(1, slices.Concat(regular[:6], extra, regular[6+gap:])...), 0)
 			if tally := r.commit(loadsAt(1, regular...), r.nextEdit()); (tally.Accepted > 0) != (extra == nil) {
-				t.Errorf("with a gap of %d, and readings off the beat at %v: %+v", gap, extra, tally)
+				t.Errorf("with a gap of %d, and readings off their pace at %v: %+v", gap, extra, tally)
 			}
 		}
 	}

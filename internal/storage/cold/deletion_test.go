@@ -140,13 +140,13 @@ func TestALongSweepLetsManifestsThrough(t *testing.T) {
 	var silence int64
 	l.Before = func(call string) error {
 		if call == "delete" {
-			r.Clock += int64(k.ages.beat / 10)
+			r.Clock += int64(k.ages.period / 10)
 			silence = max(silence, r.Clock-r.Applied.Written)
 		}
 		return nil
 	}
 	r.MustRun(k, time.Minute, time.Second)
-	if slices.Contains(r.Names(), junk[len(junk)-1]) || silence > int64(silentBeats*k.ages.beat) {
+	if slices.Contains(r.Names(), junk[len(junk)-1]) || silence > int64(silentPeriods*k.ages.period) {
 		t.Errorf("the sweep did not end, or kept the group silent for %v", time.Duration(silence))
 	}
 }

@@ -44,8 +44,8 @@ func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
 	}
 	due := now
 	// A rival that started just before this cluster looks like a forgotten history. The wait lets it show itself by another manifest.
-	if ours.Written == 0 || theirs.Written-ours.Written < int64(objstore.QuietBeats*k.ages.beat) {
-		due += silentBeats * k.ages.beat
+	if ours.Written == 0 || theirs.Written-ours.Written < int64(objstore.QuietPeriods*k.ages.period) {
+		due += silentPeriods * k.ages.period
 	}
 	f.histories = append(slices.DeleteFunc(f.histories, func(h history) bool { return theirs.Committed(h.last.Stamp()) }), history{*theirs, due})
 }

@@ -75,7 +75,7 @@ func TestAnEmptyGroupAdvancesWithoutStoringAnything(t *testing.T) {
 		return nil
 	}
 	r.MustRun(k, 1000*time.Second, time.Second)
-	if r.Clock-r.Applied.Below > 88e9 || r.Applied.RetainedFrom != 0 || r.Commits > 2*51+int(1000*time.Second/k.ages.beat) {
+	if r.Clock-r.Applied.Below > 88e9 || r.Applied.RetainedFrom != 0 || r.Commits > 2*51+int(1000*time.Second/k.ages.period) {
 		t.Fatalf("%d commits led to %+v", r.Commits, r.Applied)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // A manifest is a copy of a committed catalog in the bucket. It lets the bucket be checked on its own, outlives
 // the loss of any disks, and shows a copy of the cluster that this one is running.
 
-// After putting a manifest, long work continues for workPerManifest times as long as the put took, or for a beat if that is less, before
+// After putting a manifest, long work continues for workPerManifest times as long as the put took, or for a period if that is less, before
 // it puts another.
 const workPerManifest = 3
 
@@ -26,7 +26,7 @@ type publication struct {
 	restUntil time.Duration
 }
 
-// publish puts a manifest after each change of the group's objects, and once a beat while it has any. Each manifest gets a new revision,
+// publish puts a manifest after each change of the group's objects, and once a period while it has any. Each manifest gets a new revision,
 // or a rival could take it for one from before the two clusters parted.
 func (k *Keeper) publish() (bool, error) {
 	state, now := k.catalog, k.tier.Runtime.Elapsed()
@@ -41,13 +41,13 @@ func (k *Keeper) publish() (bool, error) {
 	}
 	// A cluster that has just started keeps writing manifests even if its data has expired. A rival would otherwise take it for a forgotten
 	// history.
-	young := now-k.tier.started < (objstore.QuietBeats+silentBeats)*k.ages.beat
+	young := now-k.tier.started < (objstore.QuietPeriods+silentPeriods)*k.ages.period
 	alone := !hasOtherHistory(manifests, state)
 	if !objstore.HoldsData(state) && alone && (unchanged && !young || !slices.ContainsFunc(manifests, func(o objstore.Object) bool { return state.Committed(o.Stamp) })) {
 		// The group commits a revision even with no manifest. Otherwise a rival's first manifest would seem to continue the group's own history.
 		err = k.edit(catalog.Edit{Kind: catalog.Announce, To: state.Written, Receipt: k.group.Receipt()})
 		if err == nil {
-			k.published = publication{revision: state.Revision, due: now + k.ages.beat}
+			k.published = publication{revision: state.Revision, due: now + k.ages.period}
 		}
 		return false, err
 	}
@@ -80,7 +80,7 @@ func (k *Keeper) putManifest(now time.Duration) error {
 	}
 	if err == nil {
 		end := k.tier.Runtime.Elapsed()
-		k.published = publication{name, state.Revision, now + k.ages.beat, end + min(k.ages.beat, workPerManifest*(end-now))}
+		k.published = publication{name, state.Revision, now + k.ages.period, end + min(k.ages.period, workPerManifest*(end-now))}
 	}
 	k.health.update(func(h *Health) { h.writing = err })
 	return err

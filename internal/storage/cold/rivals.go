@@ -32,7 +32,9 @@ type sighting struct {
 	local bool
 }
 
-func (r *rivals) blindAt(now time.Duration, a ages) { r.blindUntil = now + objstore.QuietBeats*a.beat }
+func (r *rivals) blindAt(now time.Duration, a ages) {
+	r.blindUntil = now + objstore.QuietPeriods*a.period
+}
 
 // noteRivals records the newest manifest of each writer that the log does not know. It needs a list of all the group's manifests.
 func (k *Keeper) noteRivals(manifests []objstore.Object) error {
@@ -56,7 +58,7 @@ func (k *Keeper) noteRivals(manifests []objstore.Object) error {
 	}
 	r.looked = true
 	rival := k.rival(func(s sighting) bool {
-		return now-s.writtenAt < objstore.QuietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait
+		return now-s.writtenAt < objstore.QuietPeriods*k.ages.period || !s.local && now-s.writtenAt < k.ages.wait
 	})
 	k.health.update(func(h *Health) { h.Rival = rival })
 	return k.noteHome(manifests)
@@ -122,7 +124,7 @@ func (k *Keeper) rival(counts func(sighting) bool) string {
 func (k *Keeper) contested() bool {
 	now := k.tier.Runtime.Elapsed()
 	return k.rival(func(s sighting) bool {
-		return now-s.writtenAt < k.ages.wait || now-s.seenAt < objstore.QuietBeats*k.ages.beat
+		return now-s.writtenAt < k.ages.wait || now-s.seenAt < objstore.QuietPeriods*k.ages.period
 	}) != ""
 }
 

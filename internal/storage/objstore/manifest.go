@@ -41,18 +41,18 @@ func ReadWhole[T any](t *Store, name string, size int64, decode func([]byte) (*T
 	return nil, damage
 }
 
-// A cluster that has written no manifest for QuietBeats of its beats is not running.
-const QuietBeats = 8
+// A cluster that has written no manifest for QuietPeriods of its manifest periods is not running.
+const QuietPeriods = 8
 
-// Beat returns the time between the manifests of a group that does not change. It follows from the late window, which cannot
-// be changed, so a copy of the cluster has the same beat as its original.
-func Beat(s *cluster.Settings) time.Duration {
+// ManifestPeriod returns the time between the manifests of a group that does not change. It follows from the late window, which cannot
+// be changed, so a copy of the cluster has the same period as its original.
+func ManifestPeriod(s *cluster.Settings) time.Duration {
 	return min(5*time.Minute, max(s.LateWindow/3, time.Second))
 }
 
 // RivalWait returns how long a process must have met no rival before it deletes objects that it did not upload.
 func RivalWait(s *cluster.Settings) time.Duration {
-	return max(min(24*time.Hour, s.ColdRetention/4), QuietBeats*Beat(s))
+	return max(min(24*time.Hour, s.ColdRetention/4), QuietPeriods*ManifestPeriod(s))
 }
 
 // WrittenAt returns the time that live points bore when a manifest was written. Written itself lags after a stop of all nodes.

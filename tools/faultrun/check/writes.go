@@ -152,8 +152,8 @@ func (c *checker) checkOutcome(p *point, a attempt) {
 		}
 		just = p.time < a.End+int64(c.futureLimit(a.Call))+clockSlack
 	case "conflict":
-		just = slices.ContainsFunc(p.attempts, func(rival attempt) bool {
-			return rival.mayBeStored() && rival.Start < a.End && disagree(rival.values, a.values)
+		just = slices.ContainsFunc(p.attempts, func(clashing attempt) bool {
+			return clashing.mayBeStored() && clashing.Start < a.End && disagree(clashing.values, a.values)
 		})
 	case "too_old":
 		just = p.time < a.End-int64(c.Settings.MaxAge)+clockSlack

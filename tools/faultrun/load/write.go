@@ -86,7 +86,7 @@ func (c *collector) addsFields(now time.Time) bool {
 	return now.Sub(c.began)/c.Settings.LateWindow%3 == 0
 }
 
-// stamp is the very time of the reading, or for every other feeder a whole millisecond on a steady beat.
+// stamp is the very time of the reading, or for every other feeder a whole millisecond at a steady pace.
 func (c *collector) stamp(meter int, now time.Time) int64 {
 	if c.feeder%2 == 0 {
 		return now.UnixNano() + int64(meter)
@@ -114,10 +114,10 @@ func (c *collector) plan(random *rand.Rand, line record.Line, now time.Time) {
 		if c.addsFields(now) {
 			hold(other, delay/2)
 		}
-	case 8: // A rival value races it.
+	case 8: // Another value races it.
 		other.Values[0]++
 		hold(other, 0)
-	case 9: // A rival value follows it.
+	case 9: // Another value follows it.
 		other.Values[0]++
 		hold(other, delay/2)
 	case 10: // The meter's clock is fast.
@@ -132,10 +132,10 @@ func (c *collector) plan(random *rand.Rand, line record.Line, now time.Time) {
 	case 15: // A field is added long after.
 		other.Values[0] = 0
 		hold(other, longDelay)
-	case 16: // A rival value follows it long after.
+	case 16: // Another value follows it long after.
 		other.Values[0]++
 		hold(other, longDelay)
-	case 17: // It waits out an outage, and then races a rival value.
+	case 17: // It waits out an outage, and then races another value.
 		other.Values[0]++
 		hold(other, longDelay)
 		hold(line, longDelay)

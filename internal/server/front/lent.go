@@ -7,15 +7,15 @@ import (
 	"net"
 )
 
-// A loan is a connection as net/http gets it: first the bytes that the loop has read, then the rest of its stream.
-type loan struct {
+// A lentConn is a connection as net/http gets it: first the bytes that the loop has read, then the rest of its stream.
+type lentConn struct {
 	net.Conn
 	owner *conn
 	seen  []byte
 	early earlyAnswer
 }
 
-func (l *loan) Read(p []byte) (n int, err error) {
+func (l *lentConn) Read(p []byte) (n int, err error) {
 	if len(l.seen) > 0 {
 		n = copy(p, l.seen)
 		l.seen = l.seen[n:]
@@ -40,7 +40,7 @@ func (l *loan) Read(p []byte) (n int, err error) {
 }
 
 // explainHandshake does for a failed handshake what net/http does when it sees the TLS itself.
-func (l *loan) explainHandshake(err error) {
+func (l *lentConn) explainHandshake(err error) {
 	secure, ok := l.Conn.(*tls.Conn)
 	if !ok || secure.ConnectionState().HandshakeComplete {
 		return
@@ -54,5 +54,5 @@ func (l *loan) explainHandshake(err error) {
 	}
 }
 
-func (l *loan) NetConn() net.Conn { return l.Conn }
-func (l *loan) CloseWrite() error { return l.Conn.(interface{ CloseWrite() error }).CloseWrite() }
+func (l *lentConn) NetConn() net.Conn { return l.Conn }
+func (l *lentConn) CloseWrite() error { return l.Conn.(interface{ CloseWrite() error }).CloseWrite() }

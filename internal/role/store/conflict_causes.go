@@ -16,12 +16,12 @@ import (
 )
 
 // An attempt that went unanswered may have stored its points, either in this log or in that of a former leader from which the group may
-// one day be rebuilt. So the retry may call a line a conflict only if the first attempt must have met the same cause: another value,
-// which is the line's rival, or an erasure. That holds if the cause was committed before the router's last acknowledgment.
+// one day be rebuilt. So the retry may call a line a conflict only if the first attempt must have met the same cause: another value
+// or an erasure. That holds if the cause was committed before the router's last acknowledgment.
 //
-// Only an edit changes a stored value. So without one, no attempt comes before the rival in this log, nor in any that is the same up to there.
+// Only an edit changes a stored value. So without one, no attempt comes before the other value in this log, nor in any that is the same up to there.
 
-// vouchTime bounds the search of the log for rivals.
+// vouchTime bounds the search of the log for such causes.
 const vouchTime = time.Second
 
 var errVouchTime = errors.New("the log has too many entries to search")
@@ -52,7 +52,7 @@ func (m *machine) vouchForConflicts(bundles, encoded []byte, from uint64) {
 	edited, others := conflictsOf(&call, answer.Outcomes, m.Catalog())
 	search(edited, from)
 	if len(m.group().Losses) == 0 { // Otherwise the acknowledgment may be of another history.
-		from = m.replica.RivalledFrom(from - 1)
+		from = m.replica.ContestedFrom(from - 1)
 	}
 	search(others, from)
 }
@@ -100,7 +100,7 @@ func (c *conflicts) withdrawBy(data []byte, engine *hot.Engine) error {
 		c.withdrawErased(catalog.DeletionsIn(edit.Encoded))
 	}
 	if err == nil {
-		c.withdrawRivalled(points)
+		c.withdrawContested(points)
 	}
 	return err
 }
@@ -117,7 +117,7 @@ func (c *conflicts) withdrawErased(deletions []catalog.Deletion) {
 	}
 }
 
-func (c *conflicts) withdrawRivalled(others *batch.Points) {
+func (c *conflicts) withdrawContested(others *batch.Points) {
 	own := make([]point.Value, max(c.call.Width(), others.Fields))
 	for other := range others.Len() {
 		for _, i := range c.byMeter[string(others.Meter(other))] {
