@@ -23,7 +23,8 @@ type delivery struct {
 	// partial means that the last attempt failed only for the partitions of certain lines, and not for lack of room.
 	partial bool
 	tried   tour
-	stays   int
+	// foundFull counts the refusals that blamed the groups. movedAt is what it was when they last made the write leave a router.
+	foundFull, movedAt int
 	// progress, if set, hears of each request that has stored something, and of each that was too slow and is the smallest such.
 	progress func()
 	tooSlow  int64
@@ -102,15 +103,20 @@ func (d *delivery) send(ctx context.Context, p pendingLines) error {
 	return cmp.Or(d.send(ctx, second), err)
 }
 
-// staysAfter reports whether a failure leaves the next attempt at the same router. One whose own links are slow also finds the groups
-// full, so its word counts only mostStays times.
+// staysAfter reports whether a failure leaves the next attempt with the routers that have not failed it.
+//
+// A router whose own links are slow also finds the groups full, so the write tries another. But each router that it tries costs both
+// sides a connection, and an overload would soon have every sender connected to all of them. So it stays ever longer with each.
 func (d *delivery) staysAfter(err error) bool {
-	const mostStays = 2
-	if answer, ok := errors.AsType[*Error](err); !ok || !answer.groupsFull || d.stays == mostStays {
-		return false
+	const firstMove, growth = 3, 4
+	if answer, ok := errors.AsType[*Error](err); !ok || !answer.groupsFull {
+		return lacksSockets(err)
 	}
-	d.stays++
-	return true
+	if d.foundFull++; d.foundFull < max(firstMove, growth*d.movedAt) {
+		return true
+	}
+	d.movedAt = d.foundFull
+	return false
 }
 
 // settle records what a request decided. It returns the request's error if that left lines pending.

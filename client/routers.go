@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -65,8 +67,9 @@ type router struct {
 type health int
 
 const (
-	silent  health = iota
-	unready        // it runs, but is starting, stopping or cut off
+	unknown health = iota - 1 // the client could not ask
+	silent
+	unready // it runs, but is starting, stopping or cut off
 	ready
 )
 
@@ -210,7 +213,10 @@ func (r *routers) ask(to *router, timeout time.Duration) (_ health, timedOut boo
 		return silent, false
 	}
 	resp, err := r.http.Do(req)
-	if err != nil {
+	if lacksSockets(err) {
+		r.http.CloseIdleConnections()
+		return unknown, false
+	} else if err != nil {
 		return silent, os.IsTimeout(err)
 	}
 	defer resp.Body.Close()
@@ -219,6 +225,12 @@ func (r *routers) ask(to *router, timeout time.Duration) (_ health, timedOut boo
 		return ready, false
 	}
 	return unready, false
+}
+
+// lacksSockets reports whether the client's own process or machine could open no more files. That says nothing of the router.
+// If it passed for silence, every slow request would be given up and sent again, just when the cluster is full. See journal/the-fall.md.
+func lacksSockets(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // anotherIs checks some other routers, and reports whether one shows at least some health in time. If none answers, the suspect's silence
@@ -237,7 +249,7 @@ func (r *routers) anotherIs(least health, suspect *router, within time.Duration)
 	for _, other := range asked {
 		go func() {
 			found := r.check(other)
-			if found != silent {
+			if found > silent {
 				other.failed.Store(found == unready)
 			}
 			answers <- found >= least

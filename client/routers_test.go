@@ -1,10 +1,15 @@
 package client
 
 import (
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -240,6 +245,65 @@ func TestAClientStaysWithARouterWhoseGroupsAreFull(t *testing.T) {
 	writeLine(t, c)
 	writeLine(t, c)
 	assertEqual(t, []int64{writes.Load(), other.writes.Load()}, []int64{7, 1})
+}
+
+func TestALongOverloadConnectsAWriteToFewRouters(t *testing.T) {
+	t.Parallel()
+	const routers, attempts = 20, 15 // as many attempts as fit in DefaultRetryFor
+	var urls []string
+	var connections atomic.Int64
+	for range routers {
+		full := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(groupsFullHeader, "true")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_, _ = io.WriteString(w, `{"refused":[{"reason":"overloaded","retryable":true}]}`)
+		}))
+		full.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				connections.Add(1)
+			}
+		}
+		full.Start()
+		t.Cleanup(full.Close)
+		urls = append(urls, full.URL)
+	}
+	d := mustNew(t, Config{URLs: urls, InOrder: true}).newDelivery([]byte("a\n"), Seconds)
+	for range attempts {
+		assertEqual(t, retryable(d.attempt(t.Context())), true)
+	}
+	assertEqual(t, connections.Load(), int64(3))
+}
+
+// The client has one connection to each router. Its write takes the first, so the check of that router needs another.
+func TestAClientThatIsOutOfFilesDoesNotBlameItsRouter(t *testing.T) {
+	t.Parallel()
+	slow, other := newHeldRouter(t, false), newSwitchedRouter(t)
+	c := mustNew(t, Config{URLs: []string{slow.url, other.url}, InOrder: true})
+	var outOfFiles atomic.Bool
+	var failedDials atomic.Int64
+	transport := c.routers.http.Transport.(*http.Transport)
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if !outOfFiles.Load() || strings.HasSuffix(other.url, addr) {
+			return dial(ctx, network, addr)
+		}
+		if failedDials.Add(1) == 3 {
+			close(slow.release)
+		}
+		return nil, &net.OpError{Op: "dial", Net: network, Err: os.NewSyscallError("socket", syscall.EMFILE)}
+	}
+	assertEqual(t, c.routers.check(c.routers.list[0]), ready)
+	outOfFiles.Store(true)
+	assertEqual(t, writeLine(t, c), 0)
+	assertEqual(t, []int64{slow.writes.Load(), other.writes.Load()}, []int64{1, 0})
+
+	// A write that gets no connection waits for one, and leaves the router in good standing.
+	c.routers.http.CloseIdleConnections()
+	d := c.newDelivery([]byte("a\n"), Seconds)
+	assertEqual(t, lacksSockets(d.attempt(t.Context())), true)
+	outOfFiles.Store(false)
+	assertEqual(t, d.attempt(t.Context()), nil)
+	assertEqual(t, []int64{slow.writes.Load(), other.writes.Load()}, []int64{2, 0})
 }
 
 func TestAQuestionForRoomDoesNotMakeTheNextWriteSeemLate(t *testing.T) {

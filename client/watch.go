@@ -70,7 +70,7 @@ func (w *watch) verdict(waited time.Duration) error {
 			witnessWithin = checkTimeout * 3 / 4
 		}
 		switch w.routers.check(w.to) {
-		case ready:
+		case ready, unknown:
 			return nil
 		case unready:
 			// The request would likely be refused, but only after the router has tried for some seconds.
@@ -101,6 +101,11 @@ func (r *routers) do(to *router, req *http.Request, patience time.Duration) (*ht
 	resp, err := r.http.Do(req.WithContext(ctx))
 	w.begun.Store(true)
 	w.endWait()
+	if lacksSockets(err) {
+		cancel(nil)
+		r.http.CloseIdleConnections()
+		return nil, err
+	}
 	to.failed.Store(err != nil || resp.Header.Get(stoppingHeader) != "" ||
 		resp.StatusCode >= http.StatusInternalServerError && (w.unready.Load() || resp.Header.Get(unreadyHeader) != ""))
 	if err != nil {

@@ -162,6 +162,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [pools](pools.md) | How does a router tell senders that wait for their answers from a proxy's? |
 | [door](door.md) | Where is a write admitted or refused, and how much may be in flight? |
 | [collapse](collapse.md) | Why did an overload last after its cause had gone? |
+| [the-fall](the-fall.md) | Why did one killed store cost two thirds of the throughput? |
 | [write-path](write-path.md) | What stalled live writes, how do nodes send fewer messages, and what defends each mechanism? |
 | [saturated-router](saturated-router.md) | What should a router do when refusing a body costs as much as storing it? |
 | [real-machines](real-machines.md) | What did separate machines show, that one machine had not? |
