@@ -23,6 +23,8 @@ type Correction struct {
 	// Old and New have the fields that changed. Old lacks one that the replace added.
 	Old map[string]Corrected `json:"old"`
 	New map[string]Corrected `json:"new"`
+	// OldUncertain is set if the reading was lost or unverified when the replace came. It may then have had values that Old lacks, or others.
+	OldUncertain bool `json:"old_uncertain,omitempty"`
 }
 
 // Corrected is a field of a Correction. That of a reading has a Value, and a Count of 0. That of a cold bucket has the others.

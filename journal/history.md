@@ -26,7 +26,14 @@ A cold replace compares its piece a second time to write the changes. They follo
 Salvage stores rows through the same comparison as a replace, so it could have made its changes afresh. Those would be wrong. A merged annex has only a point's last row, and the rebuilt group may lack the first:
 two corrections of a late point would have become one that "added" it. So salvaged rows make no changes, and the copy's own follow them. An annex cannot be empty, so each goes beside a new row that changes no value.
 
-One thing stays unknown. A replace that comes while its point is lost finds no old value, and says so; the value that salvage brings later is dropped, as it was before.
+A replace that comes while its point is lost finds no old value, and the one that salvage brings later is dropped. At first its `old` was just empty, which reads as "there was none".
+
+| Option | Verdict |
+|---|---|
+| Mark the rows as they are read | Not built. The loss is closed by then |
+| Have salvage fill `old` in | Not built. It offers a point's values in no order of rank, and a loss that is accepted brings none |
+| Make the replace wait | [Tried before](edits.md#salvage-of-corrections-five-tries). A replace is one cure for a loss |
+| **The replace marks its change if a read of the point would then say `lost` or `unverified`** | Chosen. It costs no byte. A point that was truly new in such a span is marked too |
 
 ## What I got wrong
 

@@ -18,7 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 )
 
-var historyColumns = []string{"meter", "time", "end", "edit", "edited", "token", "reason", "field", "old", "new"}
+var historyColumns = []string{"meter", "time", "end", "edit", "edited", "token", "reason", "field", "old", "new", "old_uncertain"}
 
 func newHistoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -158,7 +158,7 @@ func historyCells(c client.Correction, zone *time.Location) (lines [][]string) {
 	for _, field := range slices.Sorted(maps.Keys(c.New)) {
 		old, now := figuresOf(c.Old, field), figuresOf(c.New, field)
 		for i, suffix := range suffixes {
-			lines = append(lines, []string{c.Meter, spell(c.Time), end, fmt.Sprint(c.Edit), spell(c.Edited), c.Token, c.Reason, field + suffix, old[i], now[i]})
+			lines = append(lines, []string{c.Meter, spell(c.Time), end, fmt.Sprint(c.Edit), spell(c.Edited), c.Token, c.Reason, field + suffix, old[i], now[i], strconv.FormatBool(c.OldUncertain)})
 		}
 	}
 	return lines

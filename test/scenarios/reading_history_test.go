@@ -54,7 +54,7 @@ func TestACorrectionKeepsWhatItReplacedInBothTiers(t *testing.T) {
 					t.Errorf("the client got %+v", page)
 				}
 			}
-			r.must(localtest.Contains(r.command("query", "history", "--meter", "a", "--format", "csv"), `,"=""=1+1, `, ",load,8888,-1.5\n"))
+			r.must(localtest.Contains(r.command("query", "history", "--meter", "a", "--format", "csv"), `,"=""=1+1, `, ",load,8888,-1.5,false\n"))
 			r.must(localtest.Contains(r.command("query", "history", "--meter", "a", "--format", "json"), cold, `"complete":true`))
 			shown := r.command("query", "history", "--meter", "a") + r.command("edits")
 			if r.must(localtest.Contains(shown, "8888", `reason "ticket 12"`, `\x1b[2J`)); strings.Contains(shown, "\x1b") {

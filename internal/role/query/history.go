@@ -25,6 +25,7 @@ const (
 	leastHistoryPage = 64
 
 	unrecordedWarning = "corrections from before cluster format 5 kept no old values, and may have changed readings of this range; see `wattshed edits`"
+	uncertainWarning  = "some corrections came while their readings were lost or unverified; in the rows with old_uncertain, the true old values may be missing or others"
 )
 
 // History is one page of what replaces have changed, in order of meter, time and edit.
@@ -168,6 +169,9 @@ func (a *Answer) endHistory(h *History) error {
 	}
 	if max(a.From, h.RetainedFrom, 0) < min(a.To, view.Edits.UnrecordedUntil()) {
 		a.Warn(unrecordedWarning)
+	}
+	if slices.ContainsFunc(h.Changes, func(c *trail.Change) bool { return c.Uncertain }) {
+		a.Warn(uncertainWarning)
 	}
 	if h.Warnings = a.Warnings(); h.RetainedFrom <= max(a.From, 0) {
 		h.RetainedFrom = 0

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
@@ -68,6 +69,33 @@ func (m *machine) readHistory(call query.HistoryCall) (page query.HistoryPage, _
 		return page, err
 	}
 	return page, rpc.Errorf(rpc.Failed, "%v", err)
+}
+
+// notesFor returns, for each point of an edit, a change with what the comparison cannot tell. It is nil unless the edit keeps history.
+func (m *machine) notesFor(points *batch.Points, edit *cluster.Edit) []*trail.Change {
+	note := trail.NoteOf(edit)
+	if note.Edit == 0 {
+		return nil
+	}
+	notes, gaps := slices.Repeat([]*trail.Change{{Note: note}}, points.Len()), m.gaps()
+	uncertain := &trail.Change{Note: note, Uncertain: true}
+	for i, time := range points.Times {
+		if gaps.Touch(points.Meter(i), point.Span{From: time, To: time + 1}) {
+			notes[i] = uncertain
+		}
+	}
+	return notes
+}
+
+// gaps returns all of which a read would now say that it is lost or unverified.
+func (m *machine) gaps() trail.Gaps {
+	view, all := m.store.agent.View(), point.Selector{To: math.MaxInt64}
+	source := pageSource{machine: m, doubts: m.doubts.Load(), imported: m.keeper.Health().Imported}
+	gaps := slices.DeleteFunc(slices.Concat(source.Doubts(all), view.Doubts(m.replica.Group)), func(d cluster.Doubt) bool { return d.Kind == cluster.Disputed })
+	for _, lost := range view.Lost(all) {
+		gaps = append(gaps, cluster.Doubt{Keys: lost.Keys, From: lost.From, To: lost.Until})
+	}
+	return gaps
 }
 
 // storeHistory stores those salvaged changes that the group lacks, each beside a new row of its point. Only a leader can.

@@ -56,7 +56,7 @@ type lateCall struct {
 	resumed  bool // as in annex.Origin
 	// version is that of an import or a replace, whose points are also taken whatever their age.
 	version point.Version
-	// history has one change with the note of a replace that keeps history, or a salvaged change in the place of each point.
+	// history has a change for each point: one with the note of a replace that keeps history, or a salvaged one that takes its place.
 	history []*trail.Change
 	// liveCredit is for its answer, unless it is 0. The router sends late points apart, and those calls get the poster's credit.
 	liveCredit int
@@ -131,11 +131,7 @@ func (m *machine) storeLate(points *batch.Points, version point.Version, resumed
 // storeEdited stores points of an import or a replace that belong to the group, and returns their outcomes. One whose time is cold, or
 // shut for that, is TooOld. Only a leader can.
 func (m *machine) storeEdited(points *batch.Points, edit *cluster.Edit) ([]point.Outcome, error) {
-	c := &lateCall{version: edit.Version()}
-	if note := trail.NoteOf(edit); note.Edit != 0 {
-		c.history = []*trail.Change{{Note: note}}
-	}
-	return m.storeAnyAge(points, c)
+	return m.storeAnyAge(points, &lateCall{version: edit.Version(), history: m.notesFor(points, edit)})
 }
 
 // storeAnyAge fills a call with some points, offers it as late, and waits for its answer.
@@ -382,7 +378,7 @@ func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) {
 			all.Values(values, i)
 			b.points.Add(all.Partitions[i], all.Meter(i), all.Times[i], values)
 			if len(c.history) > 0 {
-				origin.History = int32(earlier + min(i, len(c.history)-1) + 1)
+				origin.History = int32(earlier + i + 1)
 			}
 			b.places, b.origins = append(b.places, &c.outcomes[i]), append(b.origins, origin)
 		}

@@ -316,7 +316,7 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 		}
 	}
 	if edit := g.store.agent.View().Edits.Find(call.Edit); edit != nil {
-		work.Replace, work.Note = edit.Version().Rank(), trail.NoteOf(edit)
+		work.Replace, work.Note, work.Gaps = edit.Version().Rank(), trail.NoteOf(edit), m.gaps()
 		if settings := m.Settings(); !settings.KeepRaw {
 			// The edit has the live time, and its postings have cluster time, which may lag.
 			clock := m.store.agent.View().Clock

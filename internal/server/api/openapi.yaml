@@ -178,6 +178,7 @@ paths:
                         reason: {type: string}
                         old: &changed {type: object, description: "The fields that changed and had a value. Each is a number or, if the row has `end`, a Summary"}
                         new: *changed
+                        old_uncertain: {type: boolean, description: "The reading was lost or unverified when the replace came, so `old` is only what that found"}
                   next: {type: string}
                   retained_from: {$ref: "#/components/schemas/Time"}
                   warnings: {type: array, items: {type: string}}

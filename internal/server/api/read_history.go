@@ -97,7 +97,10 @@ func (f *readForm) appendChange(dst []byte, c *trail.Change, note []byte, keys [
 		}
 		dst = bytes.TrimSuffix(dst, []byte{','})
 	}
-	return append(dst, "}}"...)
+	if dst = append(dst, '}'); c.Uncertain {
+		dst = append(dst, `,"old_uncertain":true`...)
+	}
+	return append(dst, '}')
 }
 
 func (f *readForm) spellNote(n trail.Note) []byte {

@@ -38,6 +38,9 @@ func (p *poster) correct(at int64) {
 	p.want[at], p.corrections[at] = values, append(p.corrections[at], [2]float64{p.want[at][loadField], values[loadField]})
 }
 
+// unknownLoad stands for an old value of which the history says that there may have been one.
+const unknownLoad = -1
+
 // keepsHistory requires the history to have each correction that is not erased, once. A known loss does not excuse it.
 func (p *poster) keepsHistory() {
 	p.run("reading the history", func(h *host) error {
@@ -50,6 +53,10 @@ func (p *poster) keepsHistory() {
 			load, old := c.Fields[0], 0.0
 			if load.Old.Count > 0 {
 				old = load.Old.Sum.Float()
+			}
+			if load.Old.Count == 0 && c.Uncertain {
+				old = unknownLoad
+				p.require(len(page.Warnings) > 0, "the history has no warning")
 			}
 			found[c.Time] = append(found[c.Time], [2]float64{old, load.New.Sum.Float()})
 		}
@@ -209,7 +216,7 @@ func TestSalvageNeitherUndoesNorLosesAnEdit(t *testing.T) {
 					p.Sleep(checkpointed)
 				}, func() { old = p.editEveryKind(onTime, late) })
 				for _, steps := range p.corrections {
-					steps[0][0] = 0 // The first replace of each point came while that was lost.
+					steps[0][0] = unknownLoad // The first replace of each point came while that was lost.
 				}
 				p.keepsEdits(old)
 				p.run("listing the disputes", func(h *host) error {

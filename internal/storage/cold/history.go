@@ -54,7 +54,7 @@ func (r *revision) writeHistory(l *objstore.Labour, out io.Writer, sel point.Sel
 // recordChanges compares the piece's points with the old rows once more. Keeping the changes from the first pass could take gigabytes.
 func (r *revision) recordChanges(l *objstore.Labour, w *trail.Writer) error {
 	sel, found := r.keeper.wholeBuckets(r.staged), &outcome{record: func(c *trail.Change) {
-		c.Note = r.piece.Note
+		c.Note, c.Uncertain = r.piece.Note, r.piece.Gaps.Touch([]byte(c.Meter), c.Span())
 		w.Add(c)
 	}}
 	if r.keeper.settings.KeepRaw {

@@ -36,6 +36,7 @@ type Piece struct {
 	Replace uint64
 	// Note is that of the replace, or zero if no history is kept.
 	Note trail.Note
+	Gaps trail.Gaps
 	// Shared has the buckets of the whole piece in which the group has a part beside others. Its points are refused in those of Vetoes.
 	Shared Shared
 	Vetoes Vetoes

@@ -8,6 +8,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
+// uncertain is added to the number of fields of a change that is Uncertain.
+const uncertain = point.MaxFields + 1
+
 var errMalformed = errors.New("the history of readings is malformed")
 
 // encoder spells a run of changes. Each leaves out what it shares with the earlier ones.
@@ -43,7 +46,11 @@ func (e *encoder) add(c *Change) {
 		}
 		out, e.noted[c.Edit] = appendText(appendText(binary.AppendVarint(out, c.Edited), c.Token), c.Reason), true
 	}
-	out = binary.AppendUvarint(out, uint64(len(c.Fields)))
+	fields := uint64(len(c.Fields))
+	if c.Uncertain {
+		fields += uncertain
+	}
+	out = binary.AppendUvarint(out, fields)
 	for _, f := range c.Fields {
 		out = appendFigures(appendFigures(binary.AppendUvarint(out, uint64(f.Index)), f.Old), f.New)
 	}
@@ -83,7 +90,8 @@ func Decode(encoded []byte) (changes []*Change, _ error) {
 			c.Note = Note{edit, r.Int(), string(r.Bytes()), string(r.Bytes())}
 			notes[edit] = c.Note
 		}
-		c.Fields = make([]Field, r.Below(point.MaxFields+1))
+		fields := r.Below(2 * uncertain)
+		c.Fields, c.Uncertain = make([]Field, fields%uncertain), fields >= uncertain
 		for i := range c.Fields {
 			c.Fields[i] = Field{r.Below(point.MaxFields), readFigures(&r), readFigures(&r)}
 		}

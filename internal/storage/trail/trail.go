@@ -47,6 +47,19 @@ type Change struct {
 	Note
 	// Fields are those that changed, in order.
 	Fields []Field
+	// Uncertain is set if the group may have lacked the point's values when the replace came. The old figures are then only what it found.
+	Uncertain bool
+}
+
+// Gaps are the ids and times in which a group may lack values that were acknowledged. Those may yet come back, but are then dropped
+// if a replace has outranked them. So only the replace itself can say that it may not have seen the true old value.
+type Gaps []cluster.Doubt
+
+// Touch reports whether any gap has some of a meter's time.
+func (gaps Gaps) Touch(meter []byte, span point.Span) bool {
+	return slices.ContainsFunc(gaps, func(gap cluster.Doubt) bool {
+		return !span.Within(gap.From, gap.To).Empty() && gap.Keys.Contains(meter)
+	})
 }
 
 // Field is what a change did to one of the cluster's fields.
@@ -105,7 +118,7 @@ func (c *Change) search(field int) (int, bool) {
 // followedBy joins two changes that compare as equal. A replace may send a point's fields apart, and salvage may bring a change twice.
 func (c *Change) followedBy(later *Change) *Change {
 	joined := *c
-	joined.Fields = slices.Clone(c.Fields)
+	joined.Fields, joined.Uncertain = slices.Clone(c.Fields), c.Uncertain || later.Uncertain
 	for _, f := range later.Fields {
 		if i, found := joined.search(f.Index); found {
 			joined.Fields[i].New = f.New

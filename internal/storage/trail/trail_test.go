@@ -19,6 +19,7 @@ func fleet(meters, each int) (all []*Change) {
 	for n := range meters * each {
 		edit := uint64(1 + n%3)
 		c := &Change{Position: Position{fmt.Sprintf("m%05d", n/each), int64(n%each) * 900e9}, Note: Note{edit, 5, "ops", fmt.Sprint("reason ", edit)}}
+		c.Uncertain = n%7 == 0
 		c.AddValue(0, point.Missing, value(n))
 		if c.AddValue(63, value(n), value(n+1)); n%5 == 0 {
 			c.End, c.Fields[1].Old = c.Time+300e9, Figures{3, value(1), value(2), value(4)}

@@ -33,7 +33,7 @@ type Closed struct {
 type Batch struct {
 	Points  *batch.Points
 	Origins []Origin // of the points; nil if all are ordinary writes
-	// History has, for the points of a replace, a change with only its note. For a salvaged point it has a change that is to be stored in
+	// History has, for the points of a replace, a change with only its note and whether it is uncertain. For a salvaged point it has a change that is to be stored in
 	// the point's place.
 	History  []*trail.Change
 	Outcomes []point.Outcome

@@ -32,7 +32,7 @@ func (r *recorder) take(s *editState, at trail.Position, row, values []point.Val
 		return point.Stored
 	}
 	r.before = append(r.before[:0], row...)
-	outcome, change := s.take(row, values, origin), &trail.Change{Position: at, Note: given.Note}
+	outcome, change := s.take(row, values, origin), &trail.Change{Position: at, Note: given.Note, Uncertain: given.Uncertain}
 	for field, old := range r.before {
 		change.AddValue(field, old, row[field])
 	}
