@@ -167,7 +167,7 @@ func newEvaluator(s *survey) *evaluator {
 // keep takes the samples of one series.
 func (e *evaluator) keep(meter, key []byte) {
 	if e.leaders != nil {
-		e.samples = slices.DeleteFunc(e.samples, e.leaders.Outdo)
+		e.samples = e.leaders.Sift(meter, e.samples)
 	}
 	switch {
 	case len(e.samples) == 0:

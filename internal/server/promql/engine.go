@@ -230,6 +230,12 @@ func (e *Engine) evaluate(ctx context.Context, r Request, prepare func(*querier)
 	if err := p.cost.check(); err != nil {
 		return err
 	}
+	for _, node := range p.unfolded {
+		// The loader gives a pool its zeros in order.
+		if pool := poolOf(node); pool == nil || !e.choose(r.naming, unmarked(pool.LabelMatchers)).canPool() {
+			breakTies(node)
+		}
+	}
 	source.uses, source.budget.staticCost = p.uses, p.cost
 	result := q.Exec(ctx)
 	switch {

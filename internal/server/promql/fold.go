@@ -85,7 +85,8 @@ type fold struct {
 	// groups are in the order in which they came, and places has their indexes by key.
 	groups []foldedGroup
 	places map[string]int
-	key    []byte
+	// key and meter are those of the series in hand.
+	key, meter []byte
 	// budget is charged for the groups, and for the samples that a quantile keeps.
 	budget *budget
 	use    *use
@@ -128,6 +129,7 @@ func (f *fold) add(series prom.Series) (work int64) {
 		return 0
 	}
 	steps := f.groupOf(series.Metric).steps
+	f.meter = append(f.meter[:0], series.Metric.Get(MeterLabel)...)
 	for i, sample := range samples {
 		until := sample.T + f.grid.reach
 		if i+1 < len(samples) {
@@ -138,7 +140,7 @@ func (f *fold) add(series prom.Series) (work int64) {
 		}
 		current := steps[f.before(sample.T):f.before(until)]
 		for s := range current {
-			current[s].Add(f.Kind, sample.F, nil)
+			current[s].Add(f.Kind, sample.F, f.meter)
 		}
 		work += int64(len(current))
 	}

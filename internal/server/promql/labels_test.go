@@ -1,8 +1,10 @@
 package promql
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -33,8 +35,8 @@ var labelNames = []string{"feeder", "region"}
 
 // network is a cluster whose meters switch feeders, and move between groups.
 type network struct {
-	// eitherZero is set if the last expression picks among the results of an operator. Over a range, Prometheus gives those in the order
-	// of a map, so which of 0 and -0 it picks differs from run to run.
+	// eitherZero is set if Prometheus leaves open which of 0 and -0 the last expression gives: it is a quantile, or picks among the results
+	// of an operator, or among several series of one meter. The ways of evaluation must still agree with each other.
 	eitherZero bool
 
 	*querytest.Cluster
@@ -44,6 +46,8 @@ type network struct {
 	rng    *rand.Rand
 	// access limits the engine's reader.
 	access plan.Access
+	// batchSamples is that of the engine, if it is set.
+	batchSamples int64
 }
 
 func newNetwork(seed uint64) *network {
@@ -152,7 +156,8 @@ func (n *network) someExpression(functions ...string) string {
 	series := operated(plain)
 	by := n.oneOf("", " by (feeder)", " by (region, feeder)", " without (meter, hostname)", " without (meter, region)", " by (hostname)", " by (meter)")
 	aggregate := n.oneOf("", "sum", "avg", "min", "max", "count", "group", "stddev", "stdvar", "quantile", "topk", "nested", "joined")
-	n.eitherZero = series != plain && slices.Contains([]string{"min", "max", "quantile", "topk"}, aggregate)
+	splitsMeters := strings.Contains(plain, "_over_time") && (strings.Contains(plain+by, "feeder") || strings.Contains(plain+by, "region"))
+	n.eitherZero = aggregate == "quantile" || (series != plain || splitsMeters) && slices.Contains([]string{"min", "max", "topk"}, aggregate)
 	switch aggregate {
 	case "":
 		return series
@@ -176,35 +181,56 @@ func alike(a, b float64) bool {
 	return math.IsNaN(a) && math.IsNaN(b) || math.Abs(a-b) <= 1e-9*max(1, math.Abs(b))
 }
 
-// check compares what the stores, the loader and batches of meters make of a request with Prometheus's own answer.
-func (n *network) check(t *testing.T, r Request) {
-	want, alike := n.reference(t, r), alike
-	if strict := alike; n.eitherZero && r.Step > 0 {
-		alike = func(a, b float64) bool { return a == b || strict(a, b) }
-	}
-	for _, way := range []string{"stores", "loader", "batches"} {
-		var got map[string]float64
-		use := func(result parser.Value, _ Notes) { got = samplesOf(result) }
-		n.engine.pushesDown, n.engine.batchSamples = way == "stores", 100
-		var err error
-		ctx := query.WithAccess(t.Context(), n.access)
-		if r.cold = true; way != "batches" {
-			err = n.engine.Evaluate(ctx, r, use)
-		} else if _, err = n.engine.checkExpr(ctx, &r); err == nil {
-			if err = n.engine.evaluateInParts(ctx, r, errTooManySamples, use); isTooLarge(err) {
-				continue // It has no parts.
+// eachWay yields what the stores, the loader and batches of meters make of a request.
+func (n *network) eachWay(t *testing.T, r Request) iter.Seq2[string, map[string]float64] {
+	return func(yield func(string, map[string]float64) bool) {
+		for _, way := range []string{"stores", "loader", "batches"} {
+			var got map[string]float64
+			use := func(result parser.Value, _ Notes) { got = samplesOf(result) }
+			n.engine.pushesDown, n.engine.batchSamples = way == "stores", cmp.Or(n.batchSamples, 100)
+			var err error
+			ctx := query.WithAccess(t.Context(), n.access)
+			if r.cold = true; way != "batches" {
+				err = n.engine.Evaluate(ctx, r, use)
+			} else if _, err = n.engine.checkExpr(ctx, &r); err == nil {
+				if err = n.engine.evaluateInParts(ctx, r, errTooManySamples, use); isTooLarge(err) {
+					continue // It has no parts.
+				}
+			}
+			if err != nil {
+				t.Fatalf("%s from %v by %v, by the %s: %v", r.Expr, r.Start.Unix(), r.Step, way, err)
+			}
+			if !yield(way, got) {
+				return
 			}
 		}
-		if err != nil || !maps.EqualFunc(got, want, alike) {
-			maps.DeleteFunc(got, func(key string, v float64) bool {
-				w, both := want[key]
-				if both = both && alike(v, w); both {
-					delete(want, key)
-				}
-				return both
-			})
-			t.Fatalf("%s from %v by %v, by the %s: %v\n got %.400v\nwant %.400v", r.Expr, r.Start.Unix(), r.Step, way, err, fmt.Sprint(got), fmt.Sprint(want))
+	}
+}
+
+func requireAlike(t *testing.T, r Request, way string, got, want map[string]float64, alike func(a, b float64) bool) {
+	if maps.EqualFunc(got, want, alike) {
+		return
+	}
+	maps.DeleteFunc(got, func(key string, v float64) bool {
+		w, both := want[key]
+		if both = both && alike(v, w); both {
+			delete(want, key)
 		}
+		return both
+	})
+	t.Fatalf("%s from %v by %v, by the %s:\n got %.400v\nwant %.400v", r.Expr, r.Start.Unix(), r.Step, way, fmt.Sprint(got), fmt.Sprint(want))
+}
+
+// check compares each way of evaluation with Prometheus's own answer, and with the first way.
+func (n *network) check(t *testing.T, r Request) {
+	var first map[string]float64
+	want := n.reference(t, r)
+	for way, got := range n.eachWay(t, r) {
+		requireAlike(t, r, way, got, want, func(a, b float64) bool { return alike(a, b) || n.eitherZero && a == b })
+		if first == nil {
+			first = got
+		}
+		requireAlike(t, r, way+" against the stores", got, first, alike)
 	}
 }
 

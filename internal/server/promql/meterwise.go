@@ -41,7 +41,7 @@ func cutParts(expr parser.Expr, parts *[]part, trustPools bool) parser.Expr {
 	}
 	if node, ok := unwrapped(expr).(*parser.AggregateExpr); ok && isMeterwise(node.Expr) {
 		_, isFoldedAsItIs := unwrapped(node.Expr).(*parser.VectorSelector)
-		isFoldedAsItIs = isFoldedAsItIs || trustPools && isPoolOfWindows(node)
+		isFoldedAsItIs = isFoldedAsItIs || trustPools && poolOf(node) != nil
 		if top := topOf(node); top != nil || foldingOf(node) != nil && !isFoldedAsItIs {
 			node.Expr = addPart(parts, part{text: node.Expr.String(), top: top})
 			return expr
@@ -71,14 +71,17 @@ func cutOperands(expr parser.Expr, cut func(parser.Expr) parser.Expr) {
 	}
 }
 
-// isPoolOfWindows reports whether an aggregate is the same function of all the meters' points, so that stores may add those up.
-func isPoolOfWindows(node *parser.AggregateExpr) bool {
+// poolOf returns the selector of an aggregate that is the same function of all the meters' points, so that stores may add those up.
+// It returns nil for any other.
+func poolOf(node *parser.AggregateExpr) *parser.VectorSelector {
 	inner, _ := unwrapped(node.Expr).(*parser.Call)
 	if inner == nil || node.Without || len(node.Grouping) > 0 || pools[strings.Replace(inner.Func.Name, "count_", "sum_", 1)] != node.Op {
-		return false
+		return nil
 	}
-	_, plain := unwrapped(inner.Args[0]).(*parser.MatrixSelector)
-	return plain
+	if window, plain := unwrapped(inner.Args[0]).(*parser.MatrixSelector); plain {
+		return window.VectorSelector.(*parser.VectorSelector)
+	}
+	return nil
 }
 
 // filters reports whether the expression has an operator that drops samples.

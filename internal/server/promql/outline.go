@@ -48,6 +48,8 @@ type outline struct {
 	cost staticCost
 	// folded lists the aggregations that the engine will get one series for each group of.
 	folded []*parser.AggregateExpr
+	// unfolded lists the others.
+	unfolded []*parser.AggregateExpr
 }
 
 // scope is what the operations above a node make of it.
@@ -142,6 +144,8 @@ func (p *outline) visitAggregate(node *parser.AggregateExpr, s scope) {
 	p.visit(node.Expr, s)
 	if selector, plain := unwrapped(node.Expr).(*parser.VectorSelector); plain && foldingOf(node) != nil && !s.inSubquery {
 		p.uses[selector.LabelMatchers[0]].folding, p.folded = foldingOf(node), append(p.folded, node)
+	} else {
+		p.unfolded = append(p.unfolded, node)
 	}
 }
 

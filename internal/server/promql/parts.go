@@ -101,17 +101,32 @@ type ranked struct {
 }
 
 // compare puts the better value first, and NaN last.
-func (r *ranking) compare(a, b ranked) int {
-	if r.lowest {
-		return cmp.Compare(-b.value, -a.value)
+func (t *top) compare(a, b ranked) int {
+	order := cmp.Compare(b.value, a.value)
+	if t.lowest {
+		order = cmp.Compare(-b.value, -a.value)
 	}
-	return cmp.Compare(b.value, a.value)
+	if order == 0 {
+		return compareTied(a, b)
+	}
+	return order
 }
 
-// cut leaves the best of some values, in order. Of those that tie, the first stay.
-func (r *ranking) cut(values []ranked) []ranked {
-	slices.SortStableFunc(values, r.compare)
-	return values[:min(len(values), r.count)]
+// cut leaves the best of some values, in order.
+func (t *top) cut(values []ranked) []ranked {
+	slices.SortFunc(values, t.compare)
+	return values[:min(len(values), t.count)]
+}
+
+// offer adds a value to those that may be the best, unless enough of them beat it.
+func (t *top) offer(best []ranked, next ranked) []ranked {
+	if len(best) >= t.count && t.compare(next, best[t.count-1]) >= 0 {
+		return best
+	}
+	if best = append(best, next); len(best)%t.count == 0 {
+		return t.cut(best)
+	}
+	return best
 }
 
 func (r *ranking) add(s prom.Series) error {
@@ -125,12 +140,8 @@ func (r *ranking) add(s prom.Series) error {
 		r.groups[string(r.key)] = steps
 	}
 	for _, sample := range s.Floats {
-		best, next := &steps[(sample.T-r.grid.first)/r.grid.step], ranked{sample.F, r.series, s.Metric}
-		if len(*best) < r.count || r.compare(next, (*best)[r.count-1]) < 0 {
-			if *best = append(*best, next); len(*best)%r.count == 0 {
-				*best = r.cut(*best)
-			}
-		}
+		best := &steps[(sample.T-r.grid.first)/r.grid.step]
+		*best = r.offer(*best, ranked{sample.F, r.series, s.Metric})
 	}
 	r.series++
 	return nil

@@ -119,11 +119,8 @@ func (p *pushed) isSmall() bool {
 
 // isPool reports whether the loader makes an aggregate from the totals that files keep, which is far cheaper than any scan.
 func (p *pusher) isPool(node *parser.AggregateExpr) bool {
-	if !isPoolOfWindows(node) {
-		return false
-	}
-	window := unwrapped(unwrapped(node.Expr).(*parser.Call).Args[0]).(*parser.MatrixSelector)
-	return p.choiceOf(window.VectorSelector.(*parser.VectorSelector)).canPool()
+	pool := poolOf(node)
+	return pool != nil && p.choiceOf(pool).canPool()
 }
 
 func (p *pusher) hasPool(expr parser.Node) bool {

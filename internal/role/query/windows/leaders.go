@@ -14,6 +14,10 @@ type Leaders struct {
 	sign  float64
 	// scores has, for each window, up to twice count of the best values times the sign. Its first count are in falling order, once it has them.
 	scores [][]float64
+	// meter is the one in hand, and the turn-th so far. keptIn has the last turn in which each window kept a sample.
+	meter  []byte
+	turn   int
+	keptIn []int
 }
 
 // NewLeaders returns those for the Best of a plan.Windows that has so many windows, or nil if they would be too many.
@@ -21,15 +25,25 @@ func NewLeaders(best, windows int) *Leaders {
 	if best > maxLeaders/windows || best < -maxLeaders/windows {
 		return nil
 	}
-	return &Leaders{count: max(best, -best), sign: math.Copysign(1, float64(best)), scores: make([][]float64, windows)}
+	return &Leaders{count: max(best, -best), sign: math.Copysign(1, float64(best)), scores: make([][]float64, windows), keptIn: make([]int, windows)}
 }
 
-// Outdo reports whether enough samples so far equal or beat this one. NaN is the worst.
-func (l *Leaders) Outdo(s Sample) bool {
+// Sift leaves out those of a series' samples that cannot be among the best. Meters must come in order, since the lowest wins a tie.
+func (l *Leaders) Sift(meter []byte, samples []Sample) []Sample {
+	if string(meter) != string(l.meter) {
+		l.meter, l.turn = append(l.meter[:0], meter...), l.turn+1
+	}
+	return slices.DeleteFunc(samples, l.outdo)
+}
+
+// outdo reports whether enough samples so far equal or beat this one. NaN is the worst.
+func (l *Leaders) outdo(s Sample) bool {
 	scores, score := &l.scores[s.Window], s.Value*l.sign
 	if len(*scores) >= l.count && !(score > (*scores)[l.count-1]) {
-		return true
+		mayTieWithOwn := score == (*scores)[l.count-1] && l.keptIn[s.Window] == l.turn
+		return !mayTieWithOwn
 	}
+	l.keptIn[s.Window] = l.turn
 	if math.IsNaN(score) {
 		return false
 	}

@@ -26,7 +26,7 @@ type Tally struct {
 type rarities struct {
 	// samples are all of a quantile's.
 	samples []float64
-	// zeroOf is the meter of an extreme that is zero. Prometheus takes 0 and -0 for equal, and keeps that of the first series.
+	// zeroOf is the meter of an extreme that is zero. Of 0 and -0 the lowest meter's stays, or 0 if that meter has both.
 	zeroOf string
 	// huge is the sum of an average's huge samples, by hugeScale.
 	huge float64
@@ -55,7 +55,7 @@ func (t *Tally) hugeSum() float64 {
 	return t.more.huge
 }
 
-// Add takes a meter's sample. The meter may be empty if samples come in order of meter.
+// Add takes a meter's sample.
 func (t *Tally) Add(kind plan.AggregateKind, sample float64, meter []byte) {
 	switch t.kind = kind; kind {
 	case plan.Total, plan.Average:
@@ -77,7 +77,8 @@ func (t *Tally) Add(kind plan.AggregateKind, sample float64, meter []byte) {
 func (t *Tally) challenge(sample float64, meter []byte) {
 	isFirst := t.count == 0 || math.IsNaN(t.value)
 	isBetter := t.kind == plan.Least && sample < t.value || t.kind == plan.Greatest && sample > t.value
-	isEarlierZero := sample == 0 && t.value == 0 && t.more != nil && string(meter) < t.more.zeroOf
+	isEarlierZero := sample == 0 && t.value == 0 && t.more != nil &&
+		(string(meter) < t.more.zeroOf || string(meter) == t.more.zeroOf && !math.Signbit(sample))
 	if isFirst || isBetter || isEarlierZero {
 		if t.value = sample; sample == 0 {
 			t.rare().zeroOf = string(meter)
@@ -198,8 +199,15 @@ func (t *Tally) Result(rank float64) float64 {
 	return t.value
 }
 
-// quantile interpolates between the two samples nearest to a rank. NaN counts as the least.
+// quantile interpolates between the two samples nearest to a rank. NaN counts as the least, and -0 as 0 if there are both.
 func quantile(samples []float64, rank float64) float64 {
+	if slices.ContainsFunc(samples, func(sample float64) bool { return math.Float64bits(sample) == 0 }) {
+		for i, sample := range samples {
+			if sample == 0 {
+				samples[i] = 0
+			}
+		}
+	}
 	slices.Sort(samples)
 	whole, fraction := math.Modf(rank * float64(len(samples)-1))
 	below := samples[int(whole)]
