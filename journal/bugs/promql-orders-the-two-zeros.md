@@ -38,3 +38,18 @@ A bucket that went cold under an earlier format has lost the order for good: 0 t
 Merges rewrite old summaries in the present layout, so no file shows its age. Warning of every summary whose bounds leave room for both zeros would flag each meter that exports and rests at 0, on any cluster. Stamps mark newer rows, but hours and totals have none, and decoding them would cost every read. So a catalog notes where cold time ended when it reached format 5, and only earlier time warns. A cluster that began with format 3 or 4 thus warns of some zeros that are right.
 
 **Tests.** `TestAnExtremeOfZeroHasTheSignThatPrometheusGivesIt` fails without each of the second read, its series, the cut, the fold's fix and the order of groups. `TestMetersThatRestAtAPlainZeroAreReadOnce` and `TestStoredBucketsKeepBothTheirOrderedExtremesAndTheirFirstZeros` hold the rest, and `TestPromQLGivesTheFirstOfTwoZerosInBothTiers` shows it on real processes.
+
+## Ties that depended on the run
+
+A randomized test failed now and then on `quantile by (feeder) (0.3, …)`, with 0 for -0. The stores' quantile sorted samples in the order in which groups answered, and took the two zeros for equal.
+Prometheus's own answer is no better defined: its sort is not stable, and over a range an operator gives its series in the order of a map. So `min(x * 2)` and `topk(2, x * 2)` changed from run to run on the router too.
+Batches gave their series by labels, where the fold assumed the order of meters.
+
+| Option | Outcome |
+|---|---|
+| Keep each sample's meter, and sort as Prometheus does | Rejected. It doubles a quantile's memory, to copy an order that Prometheus does not promise |
+| Add 0 to every quantile | Rejected. It differs from Prometheus where all the zeros are -0, and leaves `topk` |
+| A rule that needs no order, in the stores' tallies and in a function around the engine's operand (`ties.go`) | Chosen. The lowest meter wins a tie, then 0, then the lowest labels. A quantile over both zeros takes all for 0 |
+
+`TestTiesAreBrokenAlikeHoweverAQueryIsEvaluated` fails on every run without it. The randomized test now lets Prometheus give either zero in any quantile, and where one meter has several series, since Prometheus then follows its storage's order.
+In return it demands the same sign from all three ways of evaluation, which it did not before. A `topk` whose count is not a constant still takes any of the series that tie.
