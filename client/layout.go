@@ -66,7 +66,9 @@ type Status struct {
 	// Health is ok, degraded or failing. Problems says why, with the worst first.
 	Health string `json:"health"`
 	// Settled means that every partition has all its replicas, caught up.
-	Settled bool         `json:"settled"`
+	Settled bool `json:"settled"`
+	// Benched counts the groups that keep a replica out of sync because it often falls late.
+	Benched int          `json:"benched,omitempty"`
 	Nodes   []NodeStatus `json:"nodes"`
 	// Dropping lists the "tags" and "measurements" that an upgraded cluster drops, until an operator chooses those settings.
 	Dropping map[string][]string `json:"dropping,omitempty"`

@@ -88,6 +88,9 @@ func describeStatus(out io.Writer, status client.Status) {
 	} else {
 		fmt.Fprintln(out, "Not settled: some partition lacks a replica, or one is catching up.")
 	}
+	if status.Benched > 0 {
+		fmt.Fprintf(out, "Groups that keep a replica out of sync, since it often falls late: %d. A power cut that kills another of their stores would need recover.\n", status.Benched)
+	}
 	if narrow {
 		fmt.Fprintf(out, "Front: %d of %d groups take live points, on %d stores.\n", status.Front.Groups, status.Front.AllGroups, len(status.Front.Stores))
 	}

@@ -105,6 +105,8 @@ type ReplicaReport struct {
 	Conf  []uint64 // voters and learners
 	// Witnessed is set once the group's log has the view's witnesses, and a record that names all voters is stored.
 	Witnessed bool
+	// Benched is set in its place if the record lacks only voters that are caught up, but often fall late.
+	Benched bool
 	// Witnesses are those in the group's log. Control may have chosen others since the node's view.
 	Witnesses []string
 	// ConfRevision is the revision of the group's record that Conf was last changed for.

@@ -143,6 +143,9 @@ func (r *ReplicaReport) code(c *coder) {
 	c.flag(&r.NoRoom)
 	c.flag(&r.Leads)
 	c.flag(&r.Witnessed)
+	if c.version > baseReportVersion {
+		c.flag(&r.Benched)
+	}
 	list(c, &r.Witnesses, func(name *string) { texts(c, name) })
 	list(c, &r.Awaits, func(id *uint64) { numbers(c, id) })
 	numbers(c, &r.Bucket)

@@ -88,7 +88,11 @@ func (r *Replica) Report() cluster.ReplicaReport {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().All(), r.changes.settledRevision()
 		group := r.host.group(r.Group)
 		report.Witnesses = r.conf().Witnesses
-		report.Witnessed = group != nil && slices.Equal(group.Witnesses, report.Witnesses) && r.recorder.gate.NamesAll(r.memberships())
+		if group != nil && slices.Equal(group.Witnesses, report.Witnesses) {
+			gate, members := r.recorder.gate, r.memberships()
+			report.Witnessed = gate.NamesAll(members)
+			report.Benched = !report.Witnessed && gate.NamesAllSteady(members)
+		}
 		report.Tally, report.Disproves = r.tally, disproved(group, r.lineage, r.hard.Commit)
 	}
 	return report

@@ -190,13 +190,21 @@ func (g *Gate) Record() witness.Record { return g.record }
 // Failures returns how many attempts in a row have failed to store a record.
 func (g *Gate) Failures() int { return g.failures }
 
-// NamesAll reports whether the stored record names every voter, or the group has no witnesses to store one at. A voter that keeps pace,
-// and is out only because it often falls late, does not count. On a noisy host that may never end.
+// NamesAll reports whether the stored record names every voter, or the group has no witnesses to store one at.
 func (g *Gate) NamesAll(members Memberships) bool {
-	namedOrExcused := func(id uint64) bool {
-		m := g.member(id)
-		return slices.Contains(g.record.InSync, id) || m.strikes > 1 && m.penalty > absentPenalty && !m.late && m.absentFor == 0
-	}
+	return g.namesAllBut(members, func(*member) bool { return false })
+}
+
+// NamesAllSteady is NamesAll, but for voters that keep pace and are out only because they often fall late. On a noisy host that may never end.
+func (g *Gate) NamesAllSteady(members Memberships) bool {
+	return g.namesAllBut(members, func(m *member) bool {
+		oftenLate := m.strikes > 1 && m.penalty > absentPenalty
+		return oftenLate && !m.late && m.absentFor == 0
+	})
+}
+
+func (g *Gate) namesAllBut(members Memberships, excused func(*member) bool) bool {
+	namedOrExcused := func(id uint64) bool { return slices.Contains(g.record.InSync, id) || excused(g.member(id)) }
 	voters := members.Voters()
 	current := g.stored && slices.Equal(g.record.Lists, members.lists()) && every(g.record.InSync, among(voters))
 	return len(members.Witnesses()) == 0 || current && every(voters, namedOrExcused)

@@ -203,8 +203,8 @@ func TestAMemberThatStallsEveryFewSecondsSeldomHoldsUpWrites(t *testing.T) {
 		if record := l.pass(1); record.Term != 0 {
 			l.Sent(record, true)
 		}
-		if index == 1450 && (slices.Contains(l.waits, 3) || !l.NamesAll(l.in.Members)) {
-			t.Error("between two stalls it is in sync, or keeps its group from being settled")
+		if index == 1450 && (slices.Contains(l.waits, 3) || l.NamesAll(l.in.Members) || !l.NamesAllSteady(l.in.Members)) {
+			t.Error("between two stalls it is in sync, is said to be, or keeps its group from being settled")
 		}
 	}
 	if stalls > 5 || !slices.Contains(l.waits, 3) {

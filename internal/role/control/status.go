@@ -54,7 +54,10 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		if !control {
 			leads[leaders[g.ID].node]++
 		}
-		witnessed := leaders[g.ID].Witnessed && slices.Equal(leaders[g.ID].Witnesses, g.Witnesses)
+		if leaders[g.ID].Benched {
+			status.Benched++
+		}
+		witnessed := (leaders[g.ID].Witnessed || leaders[g.ID].Benched) && slices.Equal(leaders[g.ID].Witnesses, g.Witnesses)
 		whole := control || witnessed && len(g.Members) >= view.Settings.Replicas
 		for _, m := range g.Members {
 			holding[m.Node] = true

@@ -1115,6 +1115,7 @@ components:
       properties:
         health: {type: string, enum: [ok, degraded, failing]}
         settled: *flag
+        benched: {type: integer, description: The groups that keep a replica out of sync because it often falls late}
         front: {type: object, description: The groups and stores that take live points, properties: {groups: {type: integer}, all_groups: {type: integer}, stores: *texts}}
         max_age: *duration
         dropping: *dropping

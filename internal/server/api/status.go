@@ -24,6 +24,9 @@ func StatusRoutes(current func() (*cluster.Status, error), latest func() *cluste
 		if view.Formed() {
 			answer["front"] = map[string]any{"groups": len(view.Front()), "all_groups": len(view.Groups) - 1, "stores": view.FrontStores()}
 		}
+		if status.Benched > 0 {
+			answer["benched"] = status.Benched
+		}
 		if status.Headroom != nil {
 			answer["headroom"] = status.Headroom
 		}

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -22,4 +23,41 @@ func TestAClusterIsSettledOnlyOnceItsGroupsHaveTheirNewWitness(test *testing.T) 
 			}
 		}
 	})
+}
+
+// A spell of slow syncs keeps a member out of sync for long after it. A power cut then has only two members to go by, and must not be thought safe.
+func TestAGroupSaysThatItKeepsAMemberOutOfSyncAfterASlowSpell(test *testing.T) {
+	play(test, witnessLayouts["no witness"], func(t *trial) {
+		t.awaitRecords()
+		slow, via := t.hosts[0], t.hosts[2]
+		mend := t.slowDown(800*time.Millisecond, []*host{slow})
+		for end := t.Elapsed() + 10*time.Second; t.Elapsed() < end; t.Sleep(t.Between(0, time.Second)) {
+			_ = t.send(via, t.liveLines())
+		}
+		mend()
+		t.await("settling", 10*time.Second, t.whole)
+		t.check(via.Name, t.ask(via, func() error {
+			status, err := via.node.Agent.Status()
+			if err == nil && status.Benched == 0 {
+				err = errors.New("status shows no group with a member out of sync")
+			}
+			return err
+		}))
+
+		t.awaitRecords()
+		for _, g := range t.routersView().Groups {
+			if !t.witnessesVouchForAll(via, &g) {
+				t.Fail(fmt.Errorf("%s reports a record of all its members, and its witness has none", g.Name()))
+			}
+		}
+	})
+}
+
+func (t *trial) witnessesVouchForAll(via *host, g *cluster.Group) (all bool) {
+	t.check(via.Name, t.ask(via, func() error {
+		state, err := t.readWitness(via, g.Witnesses[0], g)
+		all = len(state.Record.InSync) == len(g.Members)
+		return err
+	}))
+	return all
 }
