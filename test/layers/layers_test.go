@@ -1,4 +1,4 @@
-// Package layers holds the code to the layering in docs/architecture.md.
+// Package layers holds the code to the layering in internal/README.md.
 package layers
 
 import (

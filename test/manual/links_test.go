@@ -30,7 +30,7 @@ func glob(t *testing.T, patterns ...string) (paths []string) {
 }
 
 func pages(t *testing.T) []string {
-	return glob(t, "*.md", "docs/*.md", "docs/formats/*.md", "internal/README.md", "model/README.md", "journal/README.md")
+	return glob(t, "*.md", "docs/*.md", "docs/formats/*.md", "internal/README.md", "test/README.md", "model/README.md", "journal/README.md")
 }
 
 func read(t *testing.T, path string) string {
