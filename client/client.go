@@ -44,8 +44,8 @@ type Config struct {
 	Token string
 	// TLS replaces the system's settings for https URLs.
 	TLS *tls.Config
-	// Gzip compresses the bodies of writes.
-	Gzip bool
+	// Zstd compresses the bodies of writes to about a fifth. So does Gzip, which costs a router over twice as much to unpack.
+	Zstd, Gzip bool
 	// RetryFor is how long after its start a call may begin another attempt.
 	// A negative value allows a single attempt. With zero, an open Writer has no limit.
 	RetryFor time.Duration
@@ -69,6 +69,9 @@ type Client struct {
 func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("no router URL given")
+	}
+	if config.Zstd && config.Gzip {
+		return nil, errors.New("choose either zstd or gzip")
 	}
 	bases := make([]string, len(config.URLs))
 	for i, raw := range config.URLs {
@@ -173,7 +176,7 @@ type request struct {
 	retried      func(error)   // if set, hears of each failure that another attempt follows
 	asked        func(*router) // if set, hears where each attempt goes
 	first        *router       // if set, gets the first attempt
-	gzipped      bool
+	encoding     string // of the body, or "" if it is not compressed
 	wholeBuckets bool
 	body         []byte
 	// file, if set, takes the place of body.
@@ -202,8 +205,8 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 	if r.ticket != "" {
 		req.Header.Set("Wattshed-Ticket", r.ticket)
 	}
-	if r.gzipped {
-		req.Header.Set("Content-Encoding", "gzip")
+	if r.encoding != "" {
+		req.Header.Set("Content-Encoding", r.encoding)
 	}
 	if c.config.Token != "" {
 		req.Header.Set("Authorization", "Token "+c.config.Token)

@@ -33,9 +33,11 @@ func (c *Client) ImportLabels(ctx context.Context, table io.ReaderAt, size int64
 }
 
 func (c *Client) importTable(ctx context.Context, path string, table *io.SectionReader, options LabelOptions, version any) error {
-	return c.exchange(ctx, request{
-		method: http.MethodPost, path: path + "?replace=" + strconv.FormatBool(options.Replace), contentType: "text/csv", gzipped: options.Gzipped, file: table,
-	}, version)
+	r := request{method: http.MethodPost, path: path + "?replace=" + strconv.FormatBool(options.Replace), contentType: "text/csv", file: table}
+	if options.Gzipped {
+		r.encoding = gzipEncoding
+	}
+	return c.exchange(ctx, r, version)
 }
 
 // LabelRow is a meter's labels from a time on, until its next row. From is zero if they have always held.

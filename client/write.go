@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
-
-	"github.com/klauspost/compress/gzip"
 )
 
 const (
@@ -114,28 +110,10 @@ func (c *Client) WriteLines(ctx context.Context, body []byte, precision Precisio
 	return d.outcome(), err
 }
 
-var gzipWriters = sync.Pool{New: func() any {
-	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed)
-	return w
-}}
-
-func compress(body []byte) []byte {
-	out := bytes.NewBuffer(make([]byte, 0, len(body)/4))
-	w := gzipWriters.Get().(*gzip.Writer)
-	defer gzipWriters.Put(w)
-	w.Reset(out)
-	// Writes to a bytes.Buffer cannot fail.
-	_, _ = w.Write(body)
-	_ = w.Close()
-	return out.Bytes()
-}
-
 // post makes one attempt at a write that was first tried at start.
 func (c *Client) post(ctx context.Context, to *router, body []byte, precision Precision, start time.Time) error {
 	size := int64(len(body))
-	if c.config.Gzip {
-		body = compress(body)
-	}
+	body, encoding := c.compress(body)
 	if len(body) >= largeBody && time.Now().UnixNano() < c.waryUntil.Load() {
 		if err := c.askForRoom(ctx, to, len(body), start); err != nil {
 			return err
@@ -146,7 +124,7 @@ func (c *Client) post(ctx context.Context, to *router, body []byte, precision Pr
 	began := time.Now()
 	err := c.confirm(sending, to, request{
 		method: http.MethodPost, path: "/api/v2/write?precision=" + string(precision),
-		contentType: "text/plain; charset=utf-8", gzipped: c.config.Gzip, body: body,
+		contentType: "text/plain; charset=utf-8", encoding: encoding, body: body,
 	})
 	_, answered := errors.AsType[*Error](err)
 	switch limit := c.linkLimit.Load(); {

@@ -11,10 +11,8 @@ import (
 //
 // It sends the whole body again until each reading has a final outcome, or RetryFor has passed. After an error, any of them may be stored.
 func (c *Client) WriteJSON(ctx context.Context, body []byte, precision Precision) ([]Refusal, error) {
-	if c.config.Gzip {
-		body = compress(body)
-	}
-	r := request{method: http.MethodPost, path: "/v1/write/json?precision=" + string(precision), contentType: "application/json", gzipped: c.config.Gzip, body: body}
+	body, encoding := c.compress(body)
+	r := request{method: http.MethodPost, path: "/v1/write/json?precision=" + string(precision), contentType: "application/json", encoding: encoding, body: body}
 	var tried tour
 	for pause := newBackoff(c.retryFor()); ; {
 		to := c.routers.pick(&tried)

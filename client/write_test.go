@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 type answer struct {
@@ -31,8 +33,11 @@ func newScript(t *testing.T, answers ...answer) *script {
 	s := &script{}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var in io.Reader = r.Body
-		if r.Header.Get("Content-Encoding") == "gzip" {
+		switch r.Header.Get("Content-Encoding") {
+		case "gzip":
 			in, _ = gzip.NewReader(in)
+		case "zstd":
+			in, _ = zstd.NewReader(in, zstd.WithDecoderConcurrency(1))
 		}
 		body, _ := io.ReadAll(in)
 		s.mu.Lock()
@@ -75,6 +80,19 @@ func TestRetriesOnlyPendingLinesAndKeepsTheirNumbers(t *testing.T) {
 		Refused:  []Refusal{{Reason: Invalid, Lines: []int{1}}, {Reason: Conflict, Lines: []int{6}, Detail: "line 6: differs"}},
 		Retried:  map[Reason]int{SchemeUnsure: 3, Overloaded: 2},
 	})
+}
+
+func TestZstdShrinksAWriteThatArrivesWhole(t *testing.T) {
+	s, lines := newScript(t, answer{status: 204}), strings.Repeat("reading,meter=a load=1 1\n", 100)
+	c := mustNew(t, Config{URLs: []string{s.url}, Zstd: true})
+	result, err := c.WriteLines(t.Context(), []byte(lines), Seconds)
+	assertEqual(t, []any{result.Accepted, err, s.bodies}, []any{100, nil, []string{lines}})
+	if sent, _ := c.compress([]byte(lines)); len(sent) > len(lines)/5 {
+		t.Errorf("%d bytes are sent for %d", len(sent), len(lines))
+	}
+	if _, err := New(Config{URLs: []string{s.url}, Zstd: true, Gzip: true}); err == nil {
+		t.Error("two compressions were taken")
+	}
 }
 
 func TestAnUnexplainedAnswerAcknowledgesNothing(t *testing.T) {

@@ -111,6 +111,24 @@ But large requests at 2 M points/s gave 1.46, 1.55 and 1.45 M points a CPU-secon
 With 100 shuffled points a request, on a busy machine, a router took 620 ns a point. A fifth is the one `send` of each answer, a seventh reading, a tenth each parsing and sorting into parcels, and a twentieth each placing, sheets and calls.
 I found nothing over 4% to take out, and left it. JSON went from 505 to 335 ns a reading, by having the decoder check each reading whole. A parser of JSON straight to records, by the shape of the last reading, would be next.
 
+## What binds a small router
+
+In `next.plan` at `f9fab186` a one-core router took 420,000 points a second and was 58% busy. Its own process had 18% of the core, and the kernel and the tunnel the rest.
+It received 40 MB a second of line protocol, at 96 bytes a point, and exchanged 9 MB with other nodes. So four fifths of its bytes were text, at about 6 ns each.
+
+These are for a request of 5,000 points, with regional and then scattered ids.
+
+| Encoding | Bytes a point | A router's ns a point to unpack | A sender's to pack |
+|---|--:|--:|--:|
+| None | 96 | | |
+| gzip, fastest | 15; 24 | 350; 570 | 430; 630 |
+| **zstd, fastest** | 14; 22 | 155; 160 | 560; 700 |
+| zstd, default | 14; 22 | 290; 230 | 1,380; 1,070 |
+| Snappy | 22; 36 | 75; 90 | Not measured |
+
+On such a machine gzip gains nothing, and zstd saves about 300 ns of 1,400. Routers already took it, so the Go client and the commands now send it on request. Snappy would save about as much, and be a new encoding for the routers.
+It is off by default, since over loopback a byte costs under 1 ns.
+
 ## What went, and what remains
 
 Gone are the lanes' queues, orders and refusals, backfill's widening, outflow and backlog test, the senders' table and spare points, the delayed refusals, and the leader's count of what is in flight.

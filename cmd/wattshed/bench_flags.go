@@ -69,7 +69,7 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	addTrafficFlags(set, f.fleet)
 	r := &f.run
 	set.Var(&r.Shard, "shard", "be generator i of n, counting from 0")
-	set.BoolVar(&r.Client.Gzip, "gzip", false, "compress the requests")
+	addCompressionFlags(set, &r.Client)
 	set.IntVar(&r.Connections, "connections", 0, "requests that may be in flight (default one for each collector up to 8000, or 256 with --batch)")
 	set.BoolVar(&r.Pooled, "pooled", false, "share a pool of connections to each router, as a proxy does (default true without --batch)")
 	set.BoolVar(&r.Saturate, "saturate", false, "send the last --duration of readings as fast as the cluster takes them")

@@ -11,7 +11,7 @@ import (
 // only the flags that are listed here. None of those chooses what a command selects, replaces or skips, or gives a consent.
 
 const (
-	keysOfAll      = "config url token ca json tz timeout wait patience retry-for batch parallel gzip"
+	keysOfAll      = "config url token ca json tz timeout wait patience retry-for batch parallel gzip zstd"
 	keysOfSettings = "stores replicas partitions sample-meters lead late-window max-age max-future hot-retention cold-retention cold-bucket cold-url " +
 		"keep-raw autopilot min-front fields meter-tag field-tags ignore-tags measurements"
 	keysOfServers = "dir listen credentials insecure browser-host log-format log-level"

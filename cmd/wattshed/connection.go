@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
@@ -34,6 +35,13 @@ func addConnectionFlags(cmd *cobra.Command) *connection {
 	cmd.Flags().StringVar(&c.token, "token", "", "access token; WATTSHED_TOKEN keeps it out of the process list")
 	cmd.Flags().StringVar(&c.caFile, "ca", "", "PEM `file` of an authority to trust for HTTPS, such as the cluster's ca.crt")
 	return c
+}
+
+// addCompressionFlags adds two switches that are off by default. They take a write from 96 bytes a point to about 20, but cost both ends
+// more time than that saves on a good network. Use --zstd where bytes are dear: see "What binds a small router" in journal/door.md.
+func addCompressionFlags(set *pflag.FlagSet, config *client.Config) {
+	set.BoolVar(&config.Zstd, "zstd", false, "compress the requests, for slow links and small routers")
+	set.BoolVar(&config.Gzip, "gzip", false, "compress them with gzip, which costs a router over twice as much")
 }
 
 // configure puts the flags into config.

@@ -47,7 +47,7 @@ func newConsumeCommand() *cobra.Command {
 	flags.StringVar((*string)(&config.Precision), "precision", "", "`unit` of the timestamps: ns, us, ms or s (default ns, or ms for json)")
 	flags.BoolVar(&config.AcceptLoss, "accept-loss", false, "go on from the oldest record of a partition whose offset is no longer in the topic")
 	flags.IntVar(&config.Parallel, "parallel", 8, "requests in flight, and at most one for each partition")
-	flags.BoolVar(&access.Gzip, "gzip", false, "compress the requests")
+	addCompressionFlags(flags, &access)
 	metrics := flags.String("metrics", "", "`address` at which to serve /metrics, such as 127.0.0.1:9308")
 	brokers, conn, logFormat := addBrokerFlags(cmd), addConnectionFlags(cmd), addLogFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("topic"))

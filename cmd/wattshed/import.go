@@ -65,8 +65,10 @@ func newImportCommand() *cobra.Command {
 	flags.IntVar(&r.batches.BatchLines, "batch", bulkimport.DefaultBatchPoints, "about how many points a request has at most")
 	flags.IntVar(&r.batches.Parallel, "parallel", bulkimport.DefaultParallel, "requests in flight")
 	flags.Var((*duration)(&r.access.RetryFor), "retry-for", "stop when a request has failed for this long (default 2m)")
-	flags.Bool("gzip", false, "has no effect, since the requests are always compressed")
-	cobra.CheckErr(flags.MarkHidden("gzip")) // It is there so that every flag of `write` is taken.
+	for _, name := range []string{"gzip", "zstd"} { // They are there so that every flag of `write` is taken.
+		flags.Bool(name, false, "has no effect, since the requests are always compressed")
+		cobra.CheckErr(flags.MarkHidden(name))
+	}
 	r.runWith(r.run)
 	return cmd
 }

@@ -85,7 +85,7 @@ func newWriteCommand() *cobra.Command {
 	u, flags := newUpload(cmd), cmd.Flags()
 	flags.IntVar(&u.batches.BatchLines, "batch", client.DefaultBatchLines, "lines in a request")
 	flags.IntVar(&u.batches.Parallel, "parallel", 1, "requests in flight; with more than one, either of two conflicting lines may win")
-	flags.BoolVar(&u.access.Gzip, "gzip", false, "compress the requests")
+	addCompressionFlags(flags, &u.access)
 	flags.Var((*duration)(&u.access.RetryFor), "retry-for", "stop when a batch has failed for this long (default: never while input lasts, and 30s after its end)")
 	u.runWith(u.sendAll)
 	return cmd
