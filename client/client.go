@@ -176,7 +176,7 @@ type request struct {
 	retried      func(error)   // if set, hears of each failure that another attempt follows
 	asked        func(*router) // if set, hears where each attempt goes
 	first        *router       // if set, gets the first attempt
-	encoding     string // of the body, or "" if it is not compressed
+	encoding     string        // of the body, or "" if it is not compressed
 	wholeBuckets bool
 	body         []byte
 	// file, if set, takes the place of body.
