@@ -2,6 +2,7 @@ package meters
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
@@ -17,10 +18,10 @@ const (
 	stepBits = 8
 	maxStep  = 1<<stepBits - 1
 	// A new meter has the longest step, so its second point sets its own at once. With any guess, a whole fleet that reports less often
-	// would leave gaps until its steps had grown.
+	// would leave gaps until its steps had grown. See expectDisorder for the exception.
 	firstStep = maxStep
-	// A loaded meter has at least leastLoadedStep: 19 s at the default late window.
-	leastLoadedStep = 16
+	// A meter whose step has to be guessed has at least guessedStep: 19 s at the default late window.
+	guessedStep = 16
 	// maxSpan stands for any span that reaches beyond the late window.
 	maxSpan = 1<<10 - 1
 	maxGaps = 1<<(32-stepBits) - 1 - maxSpan
@@ -183,14 +184,33 @@ func (t *Table) Note(numbers []uint32, times []int64, partitions []uint32, marks
 	if t.touched = touched; t.rewind.room > 0 {
 		t.rewind.keep(numbers, states[:])
 	}
+	newest := int64(-1) // of the times, once a new meter has needed it
 	for i := 0; ; i++ {
-		i += t.noteUsual(states[i:len(numbers)], times[i:], partitions[i:])
-		if i == len(numbers) {
+		switch i += t.noteUsual(states[i:len(numbers)], times[i:], partitions[i:]); {
+		case i == len(numbers):
 			return
-		}
-		if states[i] != nil {
+		case states[i] == nil:
+		case states[i].until != 0:
 			t.noteOther(numbers[i], times[i], partitions[i], uint8(i), marks)
+		default:
+			if newest < 0 {
+				newest = slices.Max(times)
+			}
+			*states[i], marks.Novel = state{until: times[i] + 1, placed: partitions[i] + 1, pace: firstStep}, append(marks.Novel, uint8(i))
+			if t.tick(newest)-t.tick(times[i]) > guessedStep {
+				t.expectDisorder(numbers[i])
+			}
 		}
+	}
+}
+
+// expectDisorder takes a new meter whose first point is well behind those that came with it. Its second may leap over others that are
+// still on their way. If that set its step, the leap would leave no gap, and each of those would be looked up in the files.
+// It needs a record, so only a few meters can be mistaken for such ones.
+func (h *history) expectDisorder(number uint32) {
+	if h.gapsOf(number) != nil {
+		s := h.states.At(number)
+		s.pace = s.pace&^maxStep | guessedStep
 	}
 }
 
@@ -235,7 +255,7 @@ func (s *state) advance(time, ticks int64) {
 	s.until, s.pace = time+1, max(past, min(past+passed, maxSpan))<<stepBits|min(passed, step+step/8+1, maxStep)
 }
 
-// noteOther takes any point.
+// noteOther takes any point but a meter's first.
 func (h *history) noteOther(number uint32, time int64, partition uint32, place uint8, marks *Marks) {
 	s := h.states.At(number)
 	if s.novel(time, partition) {
@@ -251,8 +271,6 @@ func (h *history) noteOther(number uint32, time int64, partition uint32, place u
 		} else {
 			marks.Suspects = append(marks.Suspects, place)
 		}
-	case s.until == 0:
-		s.until, s.pace = time+1, firstStep
 	default:
 		ticks := h.tick(time) - h.tick(s.until-1)
 		if s.leavesGap(ticks) {

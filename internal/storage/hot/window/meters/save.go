@@ -247,7 +247,7 @@ func (l *Loader) History(page []byte) error {
 			break
 		}
 		end, _ := bits.Div64(uint64(newest+1), 0, l.scale) // at least the last time of that tick
-		s := state{until: int64(min(end, uint64(max(until-1, 0)))) + 1, pace: min(past, maxSpan)<<stepBits | uint32(max(l.Step, leastLoadedStep))}
+		s := state{until: int64(min(end, uint64(max(until-1, 0)))) + 1, pace: min(past, maxSpan)<<stepBits | uint32(max(l.Step, guessedStep))}
 		if later := l.tick(s.until-1) - newest; past < maxSpan {
 			s.setPast(uint32(min(int64(past)+later, maxSpan)))
 		}

@@ -232,7 +232,7 @@ func TestTheUsualStepIsThatOfMostPoints(t *testing.T) {
 		suspect(table, uint32(number), 19e17)
 		suspect(table, uint32(number), 19e17+interval)
 	}
-	if step := table.UsualStep(); step > leastLoadedStep {
+	if step := table.UsualStep(); step > guessedStep {
 		t.Errorf("it is %d ticks", step)
 	}
 }
@@ -401,5 +401,20 @@ func TestManyLateMetersHaveNoRepeatPassForNew(t *testing.T) {
 		if !scant && suspected > late/20 {
 			t.Errorf("%d points are suspects, and %d were late", suspected, late)
 		}
+	}
+}
+
+func TestANewMeterThatComesLateHasNoSuspects(t *testing.T) {
+	table, marks := New(15*time.Minute), new(Marks)
+	numbers := resolve(t, table, []string{"punctual", "late"})
+	const now = 19e17
+	for i, behind := range []int64{600e9, 30e9, 300e9, 15e9, 0, 450e9} {
+		table.Note(numbers, []int64{now + int64(i)*15e9, now - behind}, []uint32{1, 1}, marks)
+		if len(marks.Suspects) > 0 {
+			t.Errorf("the point from %d s ago is a suspect", behind/1e9)
+		}
+	}
+	if !suspect(table, numbers[1], now-600e9) || !suspect(table, numbers[1], now-300e9) {
+		t.Error("a repeat passes for new")
 	}
 }
