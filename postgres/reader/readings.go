@@ -63,7 +63,7 @@ func (s *scan) readings(chosen choice) error {
 		}
 	}
 	return explainCold(err, func(time.Duration) (cause, cure string) {
-		return "the query needs single points", fmt.Sprintf("Ask for time >= '%s', or only for count, min, max, sum and avg, "+
+		return "the query needs single points", fmt.Sprintf("Ask for time >= '%s', or only for count, min, max, sum and avg of fields, "+
 			"or read the table summaries.", spellNanos(hotFrom+int64(schema.ColdBucket)))
 	})
 }
