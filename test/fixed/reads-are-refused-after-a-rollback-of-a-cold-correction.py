@@ -41,7 +41,8 @@ def case() -> tuple[bool, str]:
     code, answer = read()
     loads = [row["load"]["sum"] for row in answer.get("rows", [])]
     say(code, answer)
-    return loads == wanted or not answer.get("complete") or bool(answer.get("doubts")), f"""the acknowledged loads are {wanted}; a read gives {loads} with
+    is_flagged = bool(answer.get("lost") or answer.get("doubts"))
+    return code == 200 and (loads == wanted or is_flagged), f"""the acknowledged loads are {wanted}; a read gives {loads} with
         complete={answer.get('complete')} and the doubts {answer.get('doubts')}, and health is {c.status().get('health')}"""
 
 

@@ -62,6 +62,17 @@ func TestRelayedWritesOutliveTheirRelays(t *testing.T) {
 		t.Fatalf("%d routers have relayed", len(relays))
 	}
 	var load sync.WaitGroup
+	// One short line with a round time, many times over, packs into few bytes. The points around it must not be lost.
+	for _, meter := range []string{"01", "05", "09"} {
+		repeated := key{meter, time.Now().Truncate(time.Millisecond).UnixNano()}
+		keys := slices.Repeat([]key{repeated}, 140_000)
+		for i, other := range meters {
+			keys = append(keys, key{other, repeated.time}, key{meter, repeated.time + 1 + int64(i)})
+		}
+		load.Go(func() { send(time.Second / 2) }) // Only a busy router uses its relays.
+		r.must(r.send(sender, keys))
+		load.Wait()
+	}
 	load.Go(func() { send(2 * time.Second) })
 	time.Sleep(500 * time.Millisecond)
 	relays[0].Pause()

@@ -120,10 +120,13 @@ func (g *grid) check() {
 		want.Add(g.points, q.Field)
 		if err = want.Check(answer); err != nil && answer.Figures.LacksOutskirts {
 			// A fault kept readings around the range from it. It must say so, and is asked again until it is exact.
-			for rows, failure := answer.Next(); rows != nil && failure == nil; {
+			rows, failure := answer.Next()
+			for rows != nil && failure == nil {
 				rows, failure = answer.Next()
 			}
 			totals := answer.Figures.TotalValues
+			warns := slices.ContainsFunc(answer.Warnings(), func(w string) bool { return strings.HasPrefix(w, "some readings around the range") })
+			g.require(failure != nil || warns, "%+v lacks readings, and does not warn: %v", q, err)
 			g.require(totals == nil || totals[0] != point.Zero || !want.Kind.Quantity.IsTotal(), "%+v lacks readings, and is no estimate: %v", q, err)
 			return err
 		}

@@ -6,7 +6,7 @@ The autopilot is off only so that the write goes to one group.
  2. Two stores return on disks from just before that write. (TRIGGER=0: only one does, and no doubt may show.)
  3. All nodes start together. The sound store stalls for 1.5 s as it starts, and then runs.
  4. A client sends the points again with the value 222, and reads them.
-Expected: 111 stands, or is disputed and can be chosen. It is a race, so there are four tries.
+Expected: 111 stands, or is disputed and can be chosen. It is a race, so there are twelve tries.
 """
 from _doubts import *
 
@@ -38,7 +38,7 @@ def attempt(net: int) -> tuple[bool, str]:
 
 
 def case() -> tuple[bool, str]:
-    for net in range(1, 5):
+    for net in range(1, 13):
         held, seen = attempt(net)
         if not held:
             break
