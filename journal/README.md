@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are those of their
 day, and a command that comes with a commit belongs to that commit. [The manual](../docs/architecture.md) describes the present.
-[The first release's figures](first-release/README.md) are kept here too. [bugs/](bugs) has an entry for each bug of the second release: who found it, its cause, its fix and its test.
+[The first release's figures](first-release/README.md) are kept here too. [bugs/](bugs) has an entry for each bug: who found it, its cause, its fix and its test.
 
 ## Overload, scale and cost
 

@@ -7,7 +7,7 @@ Runs of 100 s on three cores [had kept up](traffic-rows.md), but they do not sea
 
 ## Four cores
 
-This is one run of `bcc1604`, with the command in [the manual](../docs/benchmarks.md#the-whole-fleet-for-30-minutes). Builds and tests ran on the other 24 CPUs and on the same disk. That disk had no room for everything,
+This is one run of `bcc1604`, with the command in the `docs/benchmarks.md` of `0e7b62a`. Builds and tests ran on the other 24 CPUs and on the same disk. That disk had no room for everything,
 so the cold store and one of the three stores kept their files in memory. A write still had to wait for one real sync. Memory was not capped.
 
 Every gate was met, at 999,277 points a second for each core, and 1,130,000 a CPU-second. The worst window was the first, in which every meter is new, with a p99 of 222 ms. The next worst had 146.

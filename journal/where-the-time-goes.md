@@ -64,7 +64,7 @@ These runs have 9 generators, and pooled, shuffled collectors. Each had other ho
 | Code | Settings | Outcome | A store's messages a second: calm; then | What held it down |
 |---|---|---|--:|---|
 | `03e91989`: [relays](relays.md), the fair queue | As above | 2.7 M points/s for 110 s, with stores 75% busy; then 1.3 to 1.8 | 1,450; 2,900 | Senders whose pools had run out passed for senders that wait |
-| `24506af2`: leads move by spare time | The same | 20 s; then 1.5, and 0.2 | 1,370; 3,100 | The same. Routers left the beat, and direct calls rose from 41 to 481 a second for each store |
+| A branch with the change of `40a00cd5`: leads move by spare time | The same | 20 s; then 1.5, and 0.2 | 1,370; 3,100 | The same. Routers left the beat, and direct calls rose from 41 to 481 a second for each store |
 | `295f7c74`: the door; routers keep the beat | The same | 30 s; then 0.3 to 1.0 | 1,430; 2,700 | Leads went to stores whose seals counted as spare time. A page that was late was asked for again, nine times over |
 | The same | Default windows, 20 queries a second | **The heatwave's 4.0,** with stores 50% busy. Half of the writes took 166 ms, and 99% from 290 to 1,120 in each window | 850; 1,050 | 34 changes of leader, each after a burst of under a second |
 | `5b8c8cdf`: credit for each router | Default windows, 500 queries | 4.0 until a trace was taken of all stores; then 1.3 to 2.8 for good | 1,200; 2,800 | Repeated pages, questions about leaders, and one host that lost 70% of its time |

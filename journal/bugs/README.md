@@ -9,7 +9,7 @@ The [README](../../README.md#known-issues) lists the bugs that are open. An entr
 ## What the fixes of the second release's bugs cost in speed
 
 Several fixes touch the path of a point, so they were timed together: `0e7b62a` and `714bd72` in turn, three times each, on a quiet machine of 32 cores, with the two commands under
-[Against the first release](../../docs/benchmarks.md#against-the-first-release). Each entry has its own costs in availability.
+"Against the first release" in the `docs/benchmarks.md` of `714bd72`. Each entry has its own costs in availability.
 
 | Row | Thousands of points a CPU-second: `0e7b62a` | `714bd72` | Median wait, ms |
 |---|--:|--:|--:|

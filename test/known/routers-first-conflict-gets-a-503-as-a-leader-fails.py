@@ -3,7 +3,7 @@
 
 One router stores a value. The group's leader is paused, unless TRIGGER=0. Another router's first request has a second value for that point.
 
-Cause: nothing shows that the first attempt did not go to an earlier leader, which lacked the first value (internal/role/store/rivals.go).
+Cause: nothing shows that the first attempt did not go to an earlier leader, which lacked the first value (internal/role/store/conflict_causes.go).
 """
 from rig import *
 

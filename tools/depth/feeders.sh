@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Takes the figures of "Feeders" in docs/benchmarks.md. It needs ./wattshed, ./depth, 32 CPUs and 80 GB under DIR.
+# Takes the figures of "Feeders" in journal/earlier-figures.md. It needs ./wattshed, ./depth, 32 CPUs and 80 GB under DIR.
 #
 # Usage: tools/depth/feeders.sh DIR forge, and then as often as wanted: tools/depth/feeders.sh DIR hour|year [FLAG...]
 # The two may run at the same time. The flags go to `depth feeders`.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Takes the figures of "A full cluster" in docs/benchmarks.md. It needs ./wattshed, ./depth, 32 CPUs and 70 GB under DIR.
+# Takes the figures of "A full cluster" in journal/earlier-figures.md. It needs ./wattshed, ./depth, 32 CPUs and 70 GB under DIR.
 #
 # Usage: tools/depth/full.sh DIR forge CLUSTER...
 #        tools/depth/full.sh DIR ask|upkeep|flood CLUSTER [flags of depth]

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Takes one run of each cell of "Failover and repair" in docs/benchmarks.md, in about five minutes. Four clusters run side by side on
+# Takes one run of each cell of "Failover and repair" in journal/earlier-figures.md, in about five minutes. Four clusters run side by side on
 # CPUs 0 to 31. It needs what run.py does.
 #
 #   go build -o wattshed ./cmd/wattshed

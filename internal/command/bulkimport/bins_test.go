@@ -112,10 +112,10 @@ func TestALargeFleetsRowsComeThroughTheBinsUnchanged(t *testing.T) {
 
 func TestAClashInABinKeepsItsTag(t *testing.T) {
 	rows := fleetRows(10_000, 2)
-	rival := slices.Clone(rows[len(rows)-500])
-	rival[0].value = point.FromFloat(12345)
+	clashing := slices.Clone(rows[len(rows)-500])
+	clashing[0].value = point.FromFloat(12345)
 	var clashes []int
-	spool := crampedSpool(t, append(rows, rival), func(tag int) { clashes = append(clashes, tag) })
+	spool := crampedSpool(t, append(rows, clashing), func(tag int) { clashes = append(clashes, tag) })
 	if err := spool.Finish(t.Context()); err != nil || !slices.Equal(clashes, []int{len(rows)}) {
 		t.Errorf("the rows %v clash, and the error is %v", clashes, err)
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-func TestOnlyOneOfManyRivalsPutsANewObject(t *testing.T) {
+func TestOnlyOneOfManyWritersPutsANewObject(t *testing.T) {
 	for name, open := range buckets {
 		t.Run(name, func(t *testing.T) {
 			b := open(t)

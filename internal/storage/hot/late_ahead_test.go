@@ -19,7 +19,7 @@ func TestAPostingThatFollowsAnotherTakesEffectOnlyAfterThatOne(t *testing.T) {
 		g := newLateTrio(t)
 		g.now = 40e9
 		g.raiseFloor(10e9)
-		_, rival := g.compare([]row{reading("b", 5, 9)})
+		_, other := g.compare([]row{reading("b", 5, 9)})
 		_, first := g.compare([]row{reading("a", 5, 1)})
 		ahead, err := g.leader.AnnexOf(*first)
 		check(err)
@@ -28,10 +28,10 @@ func TestAPostingThatFollowsAnotherTakesEffectOnlyAfterThatOne(t *testing.T) {
 			t.Fatalf("beside a posting that is on its way, the outcomes are %v", outcomes)
 		}
 		if overtaken {
-			g.post(rival)
+			g.post(other)
 		}
 		if g.post(first) == overtaken || g.post(second) == overtaken {
-			t.Errorf("with a rival's posting first (%v), the annexes are %v", overtaken, g.leader.Catalog().Annexes)
+			t.Errorf("with the other posting first (%v), the annexes are %v", overtaken, g.leader.Catalog().Annexes)
 		}
 	}
 }
