@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	mathrand "math/rand/v2"
 	"net/http"
 	"net/url"
 	"time"
@@ -21,7 +23,7 @@ const importPatience = 45 * time.Second
 
 var (
 	// ErrPieceLost means that the leaders do not have the points that were staged, as after a change of leader. Some may be stored.
-	// Stage the whole piece again, in the same requests or under a new Number.
+	// Stage the piece again, in the same requests or under a new Number. Its AcceptedRows stay stored, and may be left out.
 	ErrPieceLost = errors.New("the piece has to be sent again")
 	// ErrPieceTooLarge means that a store has no room for more staged points. Drop the piece, and send it as smaller ones.
 	ErrPieceTooLarge = errors.New("a store has no room for the piece")
@@ -45,6 +47,8 @@ type Imported struct {
 	Accepted int64         `json:"accepted"`
 	Staged   int64         `json:"staged"`
 	Refused  []RefusedSpan `json:"refused"`
+	// AcceptedRows has the first and the last of each run of lines, or of points in strips, that one request has stored. They count from 1.
+	AcceptedRows [][2]int `json:"accepted_rows"`
 }
 
 // RefusedSpan is some points that an import has left out. The answer to line protocol names their Lines. Any other names so many Points of
@@ -96,6 +100,7 @@ func (c *Client) Begin(ctx context.Context, i Importing) (edit uint64, err error
 // ImportLines stores one body of line protocol as a piece, and sends it again if a leader loses it. With last set, the edit is then done.
 func (c *Client) ImportLines(ctx context.Context, piece Piece, lines []byte, precision Precision, last bool) (Imported, error) {
 	piece.WholeBuckets = true
+	var earlier int64
 	for pause := newBackoff(c.retryFor()); ; {
 		staged, err := c.StageLines(ctx, piece, lines, precision)
 		if err != nil {
@@ -103,9 +108,29 @@ func (c *Client) ImportLines(ctx context.Context, piece Piece, lines []byte, pre
 		}
 		committed, err := c.CommitPiece(ctx, piece, staged.Staged, last)
 		if !errors.Is(err, ErrPieceLost) || !pause.wait(ctx) {
-			return Imported{Accepted: staged.Accepted + committed.Accepted, Refused: append(staged.Refused, committed.Refused...)}, err
+			return Imported{Accepted: earlier + staged.Accepted + committed.Accepted, Refused: append(staged.Refused, committed.Refused...)}, err
+		}
+		// If their time goes cold meanwhile, a summary cannot show that it has the accepted points.
+		if len(staged.AcceptedRows) > 0 {
+			piece.Number = 1 + mathrand.Uint64N(1<<52) // A leader that has kept its part would count the new body beside the old.
+			lines, earlier = emptied(lines, staged.AcceptedRows), earlier+staged.Accepted
 		}
 	}
+}
+
+// emptied returns a copy of a text in which some runs of lines are empty, so that the others keep their numbers.
+func emptied(text []byte, runs [][2]int) (rest []byte) {
+	number := 0
+	for line := range bytes.Lines(text) {
+		for number++; len(runs) > 0 && runs[0][1] < number; {
+			runs = runs[1:]
+		}
+		if len(runs) > 0 && runs[0][0] <= number {
+			line = []byte{'\n'}
+		}
+		rest = append(rest, line...)
+	}
+	return rest
 }
 
 // StageLines sends some of a piece's points as line protocol, in any order. It retries until each has a final outcome.

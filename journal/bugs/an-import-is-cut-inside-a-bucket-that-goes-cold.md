@@ -12,9 +12,12 @@ A replace with the whole bucket mends that, and any bucket that the bug has left
 
 **Rejected.** Keeping a day hot while an edit runs would outlast a leader. But a stopped import runs for another hour, and overlapping ones could keep a day hot for ever.
 
-**Left open.** A piece that is sent again after its bucket has gone cold may get a `conflict` for a row that it stored as hot, if the bucket also has readings that the piece lacks. The summary cannot show whether it has that row, and the refusal now says so.
-Accepting the rows that were not staged the first time looks like a cure, but one of them may have been refused as hot, and would then pass for stored. Only the sender has both answers. A cure needs `points` to say which rows it staged, and the command to keep that.
+**A piece that is sent again** after its bucket had gone cold could get a `conflict` for a row that it had stored as hot, if the bucket also had readings that the piece lacked. The summary cannot show whether it has that row, and the annexes lack repeats and do not last.
+Accepting the rows that were not staged the first time looks like a cure, but one of them may have been refused as hot, and would then pass for stored. Only the sender has both answers, and it threw the first away.
+So `points` now names its `accepted_rows`, and the command and `ImportLines` leave those out of later attempts. Subtracting them from the commit's refusals was rejected, since a group only counts those beyond 10,000.
+The price: if a bucket is split between two requests, goes cold between them, and its first part is in no annex of a new leader, the command's second part is refused where it used to be completed. That refusal is true, and running the command again mends it.
+A row that no answer has accepted, or that another run brings, is still judged by its bucket's summary, and the refusal says that the bucket may have it.
 
-**Tests.** `TestNoRequestEndsWithinAMetersBucket`, `TestNoCallEndsWithinAMetersBucket`, `TestABucketThatGoesColdBetweenTwoRequestsIsJudgedWhole`, and the case "the earlier part" of `TestACorrectionDropsNoReadingThatItDoesNotName`.
+**Tests.** `TestAPieceThatIsSentAgainIsNotRefusedTheRowsThatItHasStored`, `TestAPieceThatIsSentAgainLateIsNotRefusedItsStoredPoints`, `TestImportLinesLeavesOutWhatALostAttemptHasStored`, `TestNoRequestEndsWithinAMetersBucket`, `TestNoCallEndsWithinAMetersBucket`, `TestABucketThatGoesColdBetweenTwoRequestsIsJudgedWhole`, and the case "the earlier part" of `TestACorrectionDropsNoReadingThatItDoesNotName`.
 
 **Cost.** One strip of each request and call is coded again, and a leader writes an import's hot points to one more file, with no sync.

@@ -156,11 +156,11 @@ func TestTheCallsOfAnImportCanBeRepeated(t *testing.T) {
 	expect("/v1/edits", `{"request_id":"x","kind":"import"}`, 200, `{"edit":1}`)
 	const points, commit = "/v1/edits/1/points?precision=s&piece=", "/v1/edits/1/commit"
 	body := fmt.Sprintf("r,meter=a load=1 %d\nr,meter=a load=2 %d\nr,meter=b load=4 %d\n", daysAgo(1).Unix(), daysAgo(50).Unix(), daysAgo(150).Unix())
-	expect(points+"1", body, 200, `{"accepted":1,"staged":2,"refused":[]}`)
+	expect(points+"1", body, 200, `{"accepted":1,"accepted_rows":[[1,1]],"staged":2,"refused":[]}`)
 	expect(commit, `{"piece":1,"staged":3}`, 409, "again")
 	r.expectTotals("", 1, 1, 0)
 	for range 2 {
-		expect(points+"1", body, 200, `{"accepted":1,"staged":2,"refused":[]}`)
+		expect(points+"1", body, 200, `{"accepted":1,"accepted_rows":[[1,1]],"staged":2,"refused":[]}`)
 	}
 	for range 2 {
 		expect(commit, `{"piece":1,"staged":2}`, 200, `"refused":[]`)

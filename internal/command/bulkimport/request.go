@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,6 +70,9 @@ type sliceTry struct {
 	piece          client.Piece
 	outcome        Result
 	points, staged int64
+	// rows counts those that this attempt has taken, and answered those before the next request.
+	rows, answered int
+	accepted       acceptedRows
 	// splitBucket is set once a request has had to end within a bucket.
 	splitBucket bool
 
@@ -83,14 +87,25 @@ type sliceTry struct {
 	decoded block.Columns
 }
 
-func (t *sliceTry) stage(ctx context.Context, s slice) error {
+func (t *sliceTry) stage(ctx context.Context, s *slice) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	clash := func(meter []byte, time int64) {
 		t.outcome.refuse(strip.RefusalAt(meter, []int64{time}, point.Conflict, strip.Clash))
 	}
-	err := strip.MergeStrips(s.parts, s.keys, clash, func(next *strip.Strip) error { return t.add(ctx, next) })
+	add := func(next *strip.Strip) error { return t.add(ctx, next) }
+	for _, earlier := range slices.Backward(s.accepted) {
+		add, t.points = earlier.leftOutOf(add), t.points+earlier.count()
+	}
+	t.outcome.Accepted = t.points
+	t.sent.Add(t.points)
+	defer func() {
+		if len(t.accepted) > 0 {
+			s.accepted = append(s.accepted, t.accepted)
+		}
+	}()
+	err := strip.MergeStrips(s.parts, s.keys, clash, add)
 	if err != nil || len(t.body) == 0 {
 		return err
 	}
@@ -124,7 +139,7 @@ func (t *sliceTry) take(next *strip.Strip) {
 	points := next.Points()
 	t.body, t.weight = next.Append(t.body), t.weight+points
 	t.tail.Set(next.Meter, next.Last, int64(t.Settings.ColdBucket))
-	t.points += int64(points)
+	t.points, t.rows = t.points+int64(points), t.rows+points
 	t.sent.Add(int64(points))
 	if next.Last >= t.hotFrom {
 		t.weight += (hotWeight - 1) * points
@@ -142,6 +157,10 @@ func (t *sliceTry) flush(ctx context.Context) error {
 	}
 	t.size.note(len(t.body), time.Since(began))
 	t.outcome.take(answer.Accepted, answer.Refused)
+	for _, run := range answer.AcceptedRows {
+		t.accepted = append(t.accepted, [2]int{t.answered + run[0], t.answered + run[1]})
+	}
+	t.answered = t.rows
 	// The transport may still be reading the body of an attempt that failed.
 	t.staged, t.body, t.strips, t.weight = t.staged+answer.Staged, make([]byte, 0, cap(t.body)), 0, 0
 	return err

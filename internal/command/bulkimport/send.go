@@ -272,7 +272,7 @@ func (s *Sender) tryPiece(ctx context.Context, id client.Piece, piece []slice) (
 		tries[i] = sliceTry{Sender: s, piece: id}
 		all.Go(func() error {
 			defer func() { <-s.turns }()
-			return tries[i].stage(staging, piece[i])
+			return tries[i].stage(staging, &piece[i])
 		})
 	}
 	if err := all.Wait(); err != nil {

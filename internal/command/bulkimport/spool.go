@@ -232,6 +232,8 @@ type slice struct {
 	parts []strip.Part
 	keys  point.KeyRange
 	pages int
+	// accepted has what each attempt so far has stored, if anything.
+	accepted []acceptedRows
 }
 
 // slicePages is about how many pages of the temporary file make a slice, which is 4 MiB. A cut between slices makes both read a page of each

@@ -63,12 +63,18 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 	})
 	clashing := slices.Sorted(slices.Values(byReason[point.Conflict].Lines))
 	result, err := s.Stage(id, strips)
-	if index := strip.IndexOf(result.Refused); len(result.Refused) > 0 {
+	result.AcceptedRows = nil
+	if result.Accepted > 0 && result.Staged == 0 && len(result.Refused)+len(clashing)+len(byReason[point.Invalid].Lines) == 0 {
+		result.AcceptedRows = []Rows{{1, bytes.Count(bytes.TrimSuffix(text, []byte{'\n'}), []byte{'\n'}) + 1}}
+	} else if result.Accepted > 0 || len(result.Refused) > 0 {
+		refused, accepted := strip.IndexOf(result.Refused), indexOf(result.accepted)
 		lines.Read(text, func(meter []byte, time int64, _ point.FieldSet, _ []point.Value, line int) {
-			if r := index.Find(meter, time); r != nil {
-				if _, listed := slices.BinarySearch(clashing, line); !listed {
-					refuse(r.Reason, line, func() string { return r.Cause })
-				}
+			if _, listed := slices.BinarySearch(clashing, line); listed {
+				return
+			} else if r := refused.Find(meter, time); r != nil {
+				refuse(r.Reason, line, func() string { return r.Cause })
+			} else if accepted.Find(meter, time) != nil {
+				result.AcceptedRows = appendRows(result.AcceptedRows, Rows{line, line})
 			}
 		}, func(int, func() string) {})
 	}

@@ -31,7 +31,10 @@ const callBytes, callHotPoints, overfill = 1 << 20, 32 << 10, 2
 type Staged struct {
 	// Accepted counts the hot points that are durable, and Staged the cold ones that wait for the piece's commit.
 	Accepted, Staged int64
-	Refused          []strip.Refusal
+	// AcceptedRows has the accepted points by their places in the strips or, for line protocol, by their lines.
+	AcceptedRows []Rows
+	accepted     []acceptedRun
+	Refused      []strip.Refusal
 	// Lines has the same refusals by line, with the lines that gave no point. It is only for line protocol.
 	Lines []LineRefusal
 	// NoRoom is set if some points are refused because a store can stage no more.
@@ -108,7 +111,11 @@ func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
 			return Staged{}, err
 		}
 	}
-	return d.result, nil
+	d.result.accepted, err = d.acceptedRuns()
+	for _, run := range d.result.accepted {
+		d.result.AcceptedRows = appendRows(d.result.AcceptedRows, run.rows)
+	}
+	return d.result, err
 }
 
 // contents is what a request's strips hold.
@@ -185,6 +192,8 @@ type dealer struct {
 	layout  *layout
 	erased  map[string][]point.Span
 
+	// dealt counts the rows so far.
+	dealt  int
 	calls  []*call
 	open   map[timeline.GroupID]*call
 	result Staged
@@ -194,8 +203,10 @@ type dealer struct {
 }
 
 type call struct {
-	group       timeline.GroupID
-	strips      []byte
+	group  timeline.GroupID
+	strips []byte
+	// firstRows has the row of the request with which each strip begins.
+	firstRows   []int
 	points, hot int
 	tail        strip.Tail
 	shared      []sharedBucket
@@ -273,10 +284,12 @@ func (d *dealer) fateOf(meter []byte, time int64) fate {
 
 // deal adds a strip's points to the calls. One that goes to a single call and partition is not coded again.
 func (d *dealer) deal(s *strip.Strip) error {
+	firstRow := d.dealt + 1
+	d.dealt += s.Points()
 	if f, c := d.callFor(s.Meter, s.First); c != nil && s.Last <= f.last {
 		d.count(c, s.Meter, f.partition, s.Points(), s.First, s.Last)
 		s.Partition = uint32(f.partition.ID)
-		c.strips = s.Append(c.strips)
+		c.strips, c.firstRows = s.Append(c.strips), append(c.firstRows, firstRow)
 		return nil
 	}
 	if err := d.codec.Decode(s, &d.points); err != nil {
@@ -290,7 +303,7 @@ func (d *dealer) deal(s *strip.Strip) error {
 		}
 		d.count(c, s.Meter, f.partition, to-from, times[from], times[to-1])
 		d.points.Partition = uint32(f.partition.ID)
-		c.strips = d.codec.Append(c.strips, &d.points, from, to)
+		c.strips, c.firstRows = d.codec.Append(c.strips, &d.points, from, to), append(c.firstRows, firstRow+from)
 	}
 	return nil
 }

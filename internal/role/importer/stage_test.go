@@ -2,6 +2,7 @@ package importer
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,5 +58,30 @@ func TestAReplaceNeedsConsentOnlyIfItDidWhenItBegan(t *testing.T) {
 		if d.findErased(); (len(d.erased) > 0) != guarded {
 			t.Errorf("one that is guarded (%v) is refused in %v", guarded, d.erased)
 		}
+	}
+}
+
+func TestAcceptedRowsAreCountedInTheOrderOfTheRequest(t *testing.T) {
+	rows := &block.Columns{Meter: []byte("a"), Points: column.Points{Fields: 1, Columns: []column.Scaled{{Integers: make([]int64, 3000)}}}}
+	for i := range int64(3000) {
+		rows.Times = append(rows.Times, i+1) // which is also its row
+	}
+	d := &dealer{
+		view: new(cluster.View), futureFrom: math.MaxInt64, bucket: 100, open: map[timeline.GroupID]*call{},
+		layout: &layout{all: []timeline.Span{{Group: 1, From: 10, Until: 500}, {Group: 2, From: 500, Until: 1500}, {Group: 1, From: 1500, Until: 4000}}},
+	}
+	if err := strip.Each(new(strip.Codec).Append(nil, rows, 0, 3000), d.deal); err != nil {
+		t.Fatal(err)
+	}
+	outcomes := slices.Repeat([]byte{byte(point.Stored)}, 1000)
+	outcomes[700] = byte(point.Conflict)
+	d.calls[0].answer, d.calls[1].answer = StageAnswer{ColdBelow: 300, Staged: 290}, StageAnswer{ColdBelow: 600, Staged: 100, Outcomes: outcomes}
+	runs, err := d.acceptedRuns()
+	var got []Rows
+	for _, run := range runs {
+		got = appendRows(got, run.rows)
+	}
+	if err != nil || !slices.Equal(got, []Rows{{300, 499}, {600, 1199}, {1201, 3000}}) {
+		t.Errorf("they are %v: %v", got, err)
 	}
 }

@@ -73,9 +73,10 @@ func (p precision) refusedSpans(refused []strip.Refusal) []refusedJSON {
 
 type stagedJSON struct {
 	*errorBody
-	Accepted int64         `json:"accepted"`
-	Staged   int64         `json:"staged"`
-	Refused  []refusedJSON `json:"refused"`
+	Accepted     int64           `json:"accepted"`
+	AcceptedRows []importer.Rows `json:"accepted_rows,omitempty"`
+	Staged       int64           `json:"staged"`
+	Refused      []refusedJSON   `json:"refused"`
 }
 
 func (i imports) points(r *http.Request) (any, error) {
@@ -119,6 +120,7 @@ func (i imports) points(r *http.Request) (any, error) {
 
 func explainStaged(staged *importer.Staged, compact bool) withStatus {
 	status, answer := http.StatusUnprocessableEntity, stagedJSON{Accepted: staged.Accepted, Staged: staged.Staged, Refused: []refusedJSON{}}
+	answer.AcceptedRows = staged.AcceptedRows
 	if compact {
 		answer.Refused = rfc3339.refusedSpans(staged.Refused)
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
-	"github.com/veltra-grid/wattshed/internal/storage/strip"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -353,11 +352,44 @@ func TestATrueConflictStandsOnceThePieceHasBeenSentAgain(test *testing.T) {
 	}
 }
 
-// This is expected to fail. The bucket has a reading that the piece lacks, and its summary does not show the piece's stored point.
-func TestAPieceThatIsSentAgainLateIsNotRefusedItsStoredPoint(test *testing.T) {
-	end, first := splitAcrossLeaders(test, cluster.EditImport, 50*time.Second, []int64{5})
-	if slices.ContainsFunc(end.Refused, func(r strip.Refusal) bool { return r.Contains(first) }) {
-		test.Skipf("a known issue: %+v", end.Refused)
-	}
-	test.Errorf("the commit gets %+v; if the known issue is gone, let this test require that", end)
+// Each bucket has a reading that the piece lacks, and its summary does not show the piece's stored point. Meter 1's is a repeat, and the
+// pause outlasts the annex that has meter 0's. Meter 2's was refused as hot, and must not pass for stored.
+func TestAPieceThatIsSentAgainLateIsNotRefusedItsStoredPoints(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.Sleep(time.Minute)
+		hot := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(15*time.Second) + 1
+		cold := hot - int64(40*time.Second)
+		want := importedLoads{{0, hot + 5}: 1, {1, hot}: 2, {1, hot + 5}: 1, {2, hot}: 9}
+		t.importPiece(router, importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}, want.lines())
+		piece := importedLoads{{0, cold}: 3, {0, hot}: 2, {1, hot}: 2, {2, cold}: 3, {2, hot}: 2, {2, hot + int64(time.Second)}: 4}
+		maps.Copy(want, piece)
+		want[[2]int64{2, hot}] = 9
+		id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "b")}
+		var first importer.Staged
+		t.await("staging", time.Minute, func() error {
+			return t.ask(router, func() (err error) {
+				if first, err = router.importer.StageLines(id, piece.lines(), time.Nanosecond); first.Retryable() {
+					return fmt.Errorf("%+v", first)
+				}
+				return err
+			})
+		})
+		if !slices.Equal(first.AcceptedRows, []importer.Rows{{2, 3}, {6, 6}}) {
+			t.Fail(fmt.Errorf("the request gets %+v", first))
+		}
+		t.restart(t.with(cluster.Store), time.Second)
+		t.Sleep(50 * time.Second)
+		if end := t.commitWith(wholeBuckets, router, id, first.Staged); !end.Lost {
+			t.Fail(fmt.Errorf("the first commit gets %+v", end))
+		}
+		t.stage(router, id, importedLoads{{0, cold}: 3, {2, cold}: 3, {2, hot}: 2})
+		end := t.commitWith(wholeBuckets, router, id, 3)
+		if end.Accepted != 2 || len(end.Refused) != 1 || end.Refused[0].Meter != importedPrefix+"2" || end.Refused[0].Points != 1 {
+			t.Fail(fmt.Errorf("the commit gets %+v", end))
+		}
+		t.check(router.Name, t.readImported(router, want))
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
+	})
 }
