@@ -175,7 +175,10 @@ var plants = []struct {
 		read, _ := lastRow(r, false, raw)
 		read.RetainedFrom = read.Start
 	}},
-	{"a slow answer", check.Prompt, func(r *record.Record) { lastWrite(r).End += int64(4 * time.Second) }},
+	{"a slow answer", check.Prompt, func(r *record.Record) { lastWrite(r).End += int64(4*time.Second) + lastWrite(r).Own }},
+	{"a slow answer to a flood", check.Prompt, func(r *record.Record) {
+		r.Surges = []record.Surge{{Call: record.Call{URL: "a router that no fault struck", End: int64(5 * time.Second), Own: int64(time.Second / 2), Status: 204}}}
+	}},
 	{"an answer that is slower than a stall of the load explains", check.Prompt, func(r *record.Record) {
 		w := lastWrite(r)
 		r.Stalls = []record.Stall{{Start: w.Start - int64(time.Minute), End: w.Start + int64(time.Second)}}

@@ -26,7 +26,7 @@ func (c *checker) checkFlood() {
 	}
 }
 
-// checkSurge only counts late answers, since a router may delay those of a sender that floods.
+// checkSurge only counts missing answers, since a router may leave a flood's body unread until its sender gives up.
 func (c *checker) checkSurge(s record.Surge) {
 	struck := func(f record.Fault) bool {
 		return slices.Contains(slices.Concat(f.Frozen, f.Ended), s.URL) && f.Start < s.End && s.Start < f.End+startLimit
@@ -35,8 +35,8 @@ func (c *checker) checkSurge(s record.Surge) {
 	case slices.ContainsFunc(c.Faults, struck):
 	case s.Status == 0:
 		c.Seen["flood: requests with no answer from a router that was left alone"]++
-	case s.End-s.Start > answerLimit:
-		c.Seen["flood: requests answered after over 4 s"]++
+	case s.End-s.Start-s.Own > answerLimit:
+		c.fail(Prompt, "the flood's %s: %s", describe(s.Call), s.Error)
 	}
 	for outcome, lines := range s.Outcomes {
 		c.Seen["flood: lines "+outcome] += lines

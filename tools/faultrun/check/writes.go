@@ -55,7 +55,7 @@ func (c *checker) checkWriteAnswer(w *record.Write) {
 	}
 	due := max(w.Start, w.Due)
 	stalled := c.stalledWithin(due, w.End)
-	if w.End-due-stalled > answerLimit && (w.Status != 0 || c.Supervised) && !slices.ContainsFunc(c.Faults, excuses) {
+	if w.End-due-max(stalled, w.Own) > answerLimit && (w.Status != 0 || c.Supervised) && !slices.ContainsFunc(c.Faults, excuses) {
 		c.fail(Prompt, "%s: %s", describe(w.Call), w.Error)
 	}
 	if w.CutOff {

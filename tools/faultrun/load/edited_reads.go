@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -145,7 +146,7 @@ func (c editedCluster) export(q editors.Question) (editors.Answer, error) {
 	_, err := c.call(folder, "/_SUCCESS", "", &success)
 	answer := editors.Answer{From: q.From, To: q.To, RetainedFrom: c.surelyRetained()}
 	for _, file := range success.Files {
-		_, data, failure := exchange(c.web, folder+"/"+file.Path, "")
+		_, data, failure := exchange(context.Background(), c.web, folder+"/"+file.Path, "")
 		rows, unreadable := parquet.Read[exportedRow](bytes.NewReader(data), int64(len(data)))
 		err = errors.Join(err, failure, unreadable)
 		for _, r := range slices.DeleteFunc(rows, func(r exportedRow) bool { return !slices.Contains(q.Meters, r.Meter) }) {

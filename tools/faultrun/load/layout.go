@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -53,7 +54,7 @@ func (c *Clients) Settled() error {
 		if node.State != "up" {
 			return fmt.Errorf("%s is %s", node.Name, node.State)
 		}
-		if code, text, err := exchange(c.web, "http://"+node.HTTP+"/ready", ""); err != nil || code != 200 {
+		if code, text, err := exchange(context.Background(), c.web, "http://"+node.HTTP+"/ready", ""); err != nil || code != 200 {
 			return errors.Join(fmt.Errorf("%s is not ready: %s", node.Name, text), err)
 		}
 	}
@@ -122,7 +123,7 @@ func (c *Clients) drawChange(random *rand.Rand, open []record.Partition) (change
 
 // Resting returns how many replicas rest on a store, or 0 if it does not answer.
 func (c *Clients) Resting(store string) (replicas int) {
-	_, text, _ := exchange(c.web, store+"/metrics", "")
+	_, text, _ := exchange(context.Background(), c.web, store+"/metrics", "")
 	_, value, _ := strings.Cut(string(text), "\nwattshed_replicas_resting ")
 	_, _ = fmt.Sscan(value, &replicas)
 	return replicas

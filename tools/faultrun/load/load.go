@@ -180,7 +180,11 @@ func (c *Clients) call(base, path, body string, answer any) (record.Call, error)
 
 func callWith(web *http.Client, base, path, body string, answer any) (record.Call, error) {
 	call := record.Call{URL: base, Start: time.Now().UnixNano()}
-	status, text, err := exchange(web, base+path, body)
+	watch, ctx := startStopwatch()
+	status, text, err := exchange(ctx, web, base+path, body)
+	if err == nil {
+		call.Own = int64(watch.own())
+	}
 	call.End = time.Now().UnixNano()
 	if err == nil && len(text) > 0 {
 		err = json.Unmarshal(text, answer)
@@ -196,12 +200,12 @@ func callWith(web *http.Client, base, path, body string, answer any) (record.Cal
 	return call, err
 }
 
-func exchange(web *http.Client, url, body string) (status int, text []byte, err error) {
+func exchange(ctx context.Context, web *http.Client, url, body string) (status int, text []byte, err error) {
 	method := http.MethodGet
 	if body != "" {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequest(method, url, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
 		return 0, nil, err
 	}

@@ -56,19 +56,22 @@ func (c *Clients) collect(conn net.Conn, answers *bufio.Reader, writes []record.
 		write.Due, write.End, write.Dropped = time.Now().UnixNano(), time.Now().UnixNano(), !open
 		if open {
 			_ = conn.SetDeadline(time.Now().Add(callTimeout))
-			open = readAnswer(answers, &write)
+			open = readAnswer(conn, answers, &write)
 		}
 		c.Note(func(r *record.Record) { r.Writes = append(r.Writes, write) })
 	}
 	return open
 }
 
-func readAnswer(answers *bufio.Reader, write *record.Write) (open bool) {
+func readAnswer(conn net.Conn, answers *bufio.Reader, write *record.Write) (open bool) {
 	var text []byte
 	response, err := http.ReadResponse(answers, nil)
 	if err == nil {
 		defer response.Body.Close()
 		text, err = io.ReadAll(response.Body)
+	}
+	if err == nil {
+		write.Own = int64(sinceLastData(conn))
 	}
 	write.End = time.Now().UnixNano()
 	if err != nil {

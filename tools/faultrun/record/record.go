@@ -81,6 +81,8 @@ type Call struct {
 	Start, End int64
 	Status     int
 	Error      string `json:",omitempty"`
+	// Own is the caller's own part of the call: before it had sent the whole request, and after the whole answer had arrived.
+	Own int64 `json:",omitempty"`
 }
 
 // Line is one line of a write.

@@ -1,0 +1,46 @@
+package load
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+)
+
+const delay = 300 * time.Millisecond
+
+func TestARoutersDelayIsNeverTakenForTheLoadsOwn(t *testing.T) {
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write([]byte("{"))
+		w.(http.Flusher).Flush()
+		time.Sleep(delay)
+		_, _ = w.Write([]byte("}"))
+	}))
+	defer router.Close()
+	for range 2 { // The second call reuses the connection.
+		call, err := callWith(router.Client(), router.URL, "/", "a line", new(struct{}))
+		if waited := time.Duration(call.End - call.Start - call.Own); err != nil || waited < delay*9/10 {
+			t.Errorf("the router is charged %v: %v", waited, err)
+		}
+	}
+}
+
+func TestTheKernelTellsHowLongAnAnswerLayUnread(t *testing.T) {
+	router := httptest.NewServer(http.NotFoundHandler())
+	defer router.Close()
+	conn, err := net.Dial("tcp", router.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = conn.Write([]byte("GET / HTTP/1.1\r\nHost: a\r\n\r\n"))
+	if _, err = conn.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(delay)
+	unread := sinceLastData(conn)
+	conn.Close()
+	if unread < delay*9/10 || sinceLastData(conn) != 0 {
+		t.Errorf("it lay unread for %v, and for %v once closed", unread, sinceLastData(conn))
+	}
+}
