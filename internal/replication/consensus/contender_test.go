@@ -26,15 +26,18 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		move  leadMove
 		at    uint64 // the first tick with a move
 	}{
-		"a preferred follower":            {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
-		"one that was ready before":       {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
-		"one that has given way":          {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
-		"one that was deposed while late": {state: contender{service: service{score: deposedTicks}}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1 + firstProbation},
-		"one that was only cut off":       {state: contender{claimAt: firstProbation, probation: firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: cutOffTicks},
-		"one that was cut off again":      {state: contender{claimAt: firstProbation, probation: 2 * firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: firstProbation},
-		"one that has less time":          {in: leadSituation{preferred: true, ready: true, leaders: easySpare}, at: never},
-		"one that is not ready":           {in: leadSituation{preferred: true}, at: never},
-		"one that is not preferred":       {in: leadSituation{ready: true}, at: never},
+		"a preferred follower":             {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
+		"one that was ready before":        {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
+		"one that has given way":           {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
+		"one that was deposed while late":  {state: contender{service: service{score: deposedTicks}}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1 + firstProbation},
+		"one that was only cut off":        {state: contender{claimAt: firstProbation, probation: firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: cutOffTicks},
+		"one that was cut off again":       {state: contender{claimAt: firstProbation, probation: 2 * firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: firstProbation},
+		"one that has less time":           {in: leadSituation{preferred: true, ready: true, leaders: easySpare}, at: never},
+		"one that is robbed":               {in: leadSituation{preferred: true, ready: true, robbed: true}, at: never},
+		"one that was short, and would be": {state: contender{cause: shortOfTime}, in: leadSituation{preferred: true, ready: true}, at: never},
+		"the same beside a starved leader": {state: contender{cause: shortOfTime}, in: leadSituation{preferred: true, ready: true, starved: true}, move: ask, at: claimTicks},
+		"one that is not ready":            {in: leadSituation{preferred: true}, at: never},
+		"one that is not preferred":        {in: leadSituation{ready: true}, at: never},
 
 		"an idle leader":               {in: leadSituation{leading: true}, at: never},
 		"a leader that is leaving":     {in: leadSituation{leading: true, leaving: true, heirs: lagging}, move: handOver, at: 1},

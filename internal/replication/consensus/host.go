@@ -263,6 +263,9 @@ func (h *Host) tickLoop() {
 		h.measure(&in)
 		h.uplink.EndPeriod(h.Runtime.Elapsed())
 		health := e.examine(in)
+		if health.starved {
+			h.Scheduler.NoteStarved()
+		}
 		in.leads = leadHealth{}
 		for _, r := range h.Replicas() {
 			in.leads = in.leads.with(r.tick(health))

@@ -7,6 +7,9 @@ import "time"
 // instead, and a group goes only to a member that has some. When all are full, nothing moves. A node passes on one group at a time.
 // If the member with time rests, the leader's remarks rouse it first. See journal/spare-time.md.
 //
+// Upkeep fills all idle time for minutes on end, so that no member may have any. But every sender waits for the one leader that is
+// starved. For that leader, and no other, a member counts the time that it would have if it put off its upkeep. See journal/the-fall.md.
+//
 // A leader whose link is choked also seeks relief, if no member that is awake can take over.
 
 // spare is the share of a node's cores that more live work could have, in hundredths.

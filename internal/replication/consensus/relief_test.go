@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 func TestALeaderThatIsShortOfTimeRousesOnlyASpareThatHasSome(t *testing.T) {
@@ -21,6 +23,37 @@ func TestALeaderThatIsShortOfTimeRousesOnlyASpareThatHasSome(t *testing.T) {
 			leadersShare = 1
 			if wait := g.write(10 * time.Second); g.replica(want).Leads() == 0 || wait > 250*time.Millisecond || want == 0 && !g.replica(2).resting() {
 				t.Errorf("with the spare %v busy, member %d should lead; writes waited %v", sparesShare, want, wait)
+			}
+		})
+	}
+}
+
+func TestAStarvedLeaderFindsAnHeirWhoseIdleTimeGoesToUpkeep(t *testing.T) {
+	for heirsShare, want := range map[float64]int{0.2: 1, 0.9: 0} {
+		runTrio(t, 1, func(g *trio) {
+			g.write(20 * time.Second)
+			g.processes[2].Kill()
+			leadersShare, callersWait := 1.0, 20*ms
+			g.addCore(0, 0)
+			g.addCore(1, 0)
+			g.keepBusy(0, &leadersShare)
+			g.keepBusy(1, &heirsShare)
+			g.processes[1].Go(func() {
+				for job := g.hosts[1].Scheduler.Begin(admit.Upkeep, -time.Minute); ; job.Yield() {
+					g.processes[1].Charge(250 * time.Microsecond)
+				}
+			})
+			g.w.Go(func() {
+				for ; ; g.w.Sleep(10 * ms) {
+					g.replica(0).NoteWait(callersWait)
+				}
+			})
+			if g.write(10 * time.Second); g.replica(0).Leads() == 0 {
+				t.Error("a lead whose callers hardly wait has taken the time of another's upkeep")
+			}
+			callersWait = 140 * ms
+			if g.write(5 * time.Second); g.replica(want).Leads() == 0 {
+				t.Errorf("with the standby's writes taking %v, member %d should lead", heirsShare, want)
 			}
 		})
 	}

@@ -210,6 +210,7 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		}
 		if r.placer.onProbation(r.ticks) {
 			lead.wary, lead.failed = r.placer.cause == shortOfTime, r.placer.cause != shortOfTime
+			lead.starved = r.placer.wasStarved
 			lead.shed = r.ticks+1 < r.placer.passedAt+shedTicks
 		}
 		lead.readying = r.placer.awaited && r.Group != cluster.ControlGroup && !r.peers.silent(r.leader)

@@ -53,6 +53,7 @@ type remark struct {
 	// queued is how long the receiver's last message was held up on its way, rounded up to a millisecond. It is 0 if that has been said already.
 	queued      time.Duration
 	needsRelief bool // from a leader, it wants to pass the group on; see relief.go
+	starved     bool // from a leader; see starvedDelay
 	bid         bid  // from a follower
 	spare       spare
 }
@@ -134,7 +135,7 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 		a.bid = r.placer.bid()
 		return a
 	}
-	a.needsRelief = r.placer.relief.lasts()
+	a.needsRelief, a.starved = r.placer.relief.lasts(), r.health.starved
 	a.isolated = r.peers.isolated(r.conf())
 	a.cover, a.coverSilent = r.peers.cover(r.conf().Voters, m.GetTo(), a.standing)
 	return a

@@ -96,12 +96,13 @@ const additionShift = 32
 
 // addition packs the fields that format 5 has added.
 func (a remark) addition() uint64 {
-	return flag(a.shaky) | flag(a.bid.wary)<<1 | uint64(a.spare)<<2 | uint64(a.bid.spare)<<9 | flag(a.bid.readying)<<16 | flag(a.bid.lastResort)<<17 | a.bid.leads<<18
+	return flag(a.shaky) | flag(a.bid.wary)<<1 | uint64(a.spare)<<2 | uint64(a.bid.spare)<<9 | flag(a.bid.readying)<<16 | flag(a.bid.lastResort)<<17 |
+		flag(a.starved)<<18 | a.bid.leads<<19
 }
 
 func (a *remark) readAddition(bits uint64) {
-	a.shaky, a.spare = bits&1 != 0, spare(bits>>2&127)
-	a.bid = bid{spare: spare(bits >> 9 & 127), wary: bits&2 != 0, readying: bits>>16&1 != 0, lastResort: bits>>17&1 != 0, leads: bits >> 18}
+	a.shaky, a.spare, a.starved = bits&1 != 0, spare(bits>>2&127), bits>>18&1 != 0
+	a.bid = bid{spare: spare(bits >> 9 & 127), wary: bits&2 != 0, readying: bits>>16&1 != 0, lastResort: bits>>17&1 != 0, leads: bits >> 19}
 }
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {

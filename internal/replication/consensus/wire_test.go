@@ -32,7 +32,7 @@ func remarkOf(i int) remark {
 		standing: current, delay: time.Duration(i) * time.Second, cover: behind, coverSilent: i == 0, room: room(i % 3), stuck: i == 1,
 		crowding: Crowding(i % 4), sought: i%3 == 0, willing: i%2 == 0, shaky: i == 1, isolated: i%2 == 1, bulk: uint64(i) << 20,
 		saved: uint64(i), tally: 1 << 40, round: 77, following: 7, lineage: durable.Lineage{{ID: 7, Term: 3, First: 2}},
-		queued: time.Millisecond, needsRelief: i == 1, spare: spare(50 * i % 101), bid: bid{spare(i), i == 0, uint64(i), i == 2, i == 1},
+		queued: time.Millisecond, needsRelief: i == 1, starved: i == 2, spare: spare(50 * i % 101), bid: bid{spare(i), i == 0, uint64(i), i == 2, i == 1},
 	}
 }
 

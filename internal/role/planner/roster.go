@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -207,6 +208,10 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 		order := -1
 		if best != nil {
 			order = cmp.Or(oneIf(h.Full)-oneIf(best.Full), crowd-bestCrowd, len(h.teams)-len(best.teams), oneIf(best.state.reserve)-oneIf(h.state.reserve))
+		}
+		// While a store is away its peers have its leads too, and the cluster can least afford to fill another.
+		if order == 0 && leaver != nil && !leaver.Serves() && math.Abs(h.state.cpu-best.state.cpu) > cpuMargin/2 {
+			order = cmp.Compare(h.state.cpu, best.state.cpu)
 		}
 		if order < 0 || order == 0 && h.lags() && !best.lags() {
 			best, bestAt, bestCrowd = h, at, crowd

@@ -38,3 +38,24 @@ func TestAStoreThatIsNotNeededForARepairIsPutToWork(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadStoresReplicasGoToTheStoresWithMostTime(t *testing.T) {
+	f := filledFarm(t, 21, 0.2, "a", "b", "c")
+	quick := []string{storeName(12), storeName(15), storeName(18)}
+	for i := 0; i < 21; i += 3 {
+		if !slices.Contains(quick, storeName(i)) {
+			f.machines[storeName(i)].speed /= 1.6
+		}
+	}
+	f.run(30 * time.Second)
+	changes := len(f.changes)
+	f.view.Node(storeName(6)).Down = true
+	f.run(RepairDelay(&f.view.Settings) + 10*time.Second)
+	var chosen []string
+	for _, c := range f.changes[changes:] {
+		chosen = append(chosen, c.Add...)
+	}
+	if slices.Sort(chosen); !slices.Equal(chosen, quick) {
+		t.Errorf("the replicas went to %v", chosen)
+	}
+}

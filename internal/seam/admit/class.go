@@ -38,6 +38,9 @@ const (
 	liveWeight = 100
 	// A duty's weight reaches its ceiling once it is lateAfter overdue.
 	lateAfter = 20 * time.Second
+	// Upkeep that is a little late harms no one, unlike a refused write. So it stays at its floor while writes lack time, and for
+	// respite after that, unless it is longestPutOff overdue.
+	respite, longestPutOff = 10 * time.Second, 2 * time.Minute
 )
 
 // A weighting says how much of a full processor a class gets: its weight, over the weights of all that want to run.
@@ -65,6 +68,11 @@ type queue struct {
 	// virtual grows with the time that the class uses, and the faster the less it weighs. The lowest goes first.
 	virtual time.Duration
 	traffic traffic
+}
+
+// canBePutOff reports whether the class's work could make way for writes that lack time.
+func (q *queue) canBePutOff(now time.Duration) bool {
+	return q.class == Upkeep && q.arrears(now) < longestPutOff
 }
 
 func (q *queue) weight(now time.Duration) float64 {

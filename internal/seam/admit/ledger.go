@@ -28,8 +28,10 @@ type ledger struct {
 	// vacant is what Jobs have used since countedAt while no live work was ready, and yieldable the part that could as well have waited.
 	vacant, yieldable     time.Duration
 	reading               time.Duration // the part of yieldable that went to reads
+	upkeep                time.Duration // what could have been put off since countedAt
 	spare, spareNow       float64
 	unused, usuallyUnused float64
+	inNeed, usuallyInNeed float64
 
 	sent     time.Duration // the price of what has been sent since countedAt, and could have waited
 	liveThen time.Duration // live at countedAt
@@ -41,23 +43,25 @@ type ledger struct {
 
 // spareFigures are shares of the cores, as they were counted at some time.
 type spareFigures struct {
-	at                      time.Duration
-	spare, spareNow, unused float64
+	at                              time.Duration
+	spare, spareNow, unused, inNeed float64
 }
 
-var allSpare = spareFigures{spare: 1, spareNow: 1, unused: 1}
+var allSpare = spareFigures{spare: 1, spareNow: 1, unused: 1, inNeed: 1}
 
 func (l *ledger) publish() {
-	l.published.Store(&spareFigures{l.countedAt, min(1, l.spare), min(1, l.spareNow), min(1, l.unused, l.usuallyUnused)})
+	l.published.Store(&spareFigures{
+		l.countedAt, min(1, l.spare), min(1, l.spareNow), min(1, l.unused, l.usuallyUnused), min(1, l.inNeed, l.usuallyInNeed),
+	})
 }
 
 func (l *ledger) open(machine *Machine, now time.Duration) {
-	*l = ledger{machine: machine, readAt: now, countedAt: now, spare: 1, spareNow: 1, unsent: 1, unused: 1, usuallyUnused: 1}
+	*l = ledger{machine: machine, readAt: now, countedAt: now, spare: 1, spareNow: 1, unsent: 1, unused: 1, usuallyUnused: 1, inNeed: 1, usuallyInNeed: 1}
 	if machine.Used != nil {
 		l.accounted = machine.Used()
 	}
 	if machine.Idle != nil {
-		l.idle, l.usuallyUnused = machine.Idle(), 0 // A process that has just started has yet to meet its work.
+		l.idle, l.usuallyUnused, l.usuallyInNeed = machine.Idle(), 0, 0 // A process that has just started has yet to meet its work.
 	}
 	l.publish()
 }
@@ -105,7 +109,9 @@ func (l *ledger) countSpare(now time.Duration) {
 	average(&l.liveShare, l.live-l.liveThen, trafficSpan)
 	average(&l.unused, idled+l.reading, spareSpan)
 	average(&l.usuallyUnused, idled+l.reading, usualSpan)
-	l.liveThen, l.reading = l.live, 0
+	average(&l.inNeed, idled+l.reading+l.upkeep, spareSpan)
+	average(&l.usuallyInNeed, idled+l.reading+l.upkeep, usualSpan)
+	l.liveThen, l.reading, l.upkeep = l.live, 0, 0
 	l.countedAt, l.idle, l.vacant, l.yieldable, l.sent = now, idle, 0, 0, 0
 	l.publish()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -31,6 +32,8 @@ const (
 type Scheduler struct {
 	rt      sched.Runtime
 	machine Machine
+
+	starvedUntil atomic.Int64 // see NoteStarved
 
 	mu       sync.Mutex
 	ledger   ledger
@@ -70,6 +73,16 @@ func (s *Scheduler) SpareNow() float64 { return s.figures().spareNow }
 // Unused returns the part of the cores that more work could have for good: their idle time, and what long reads take only because it is
 // there. Duties do not count, since they can wait but must be done. It is the lesser of the last second's and the last few's.
 func (s *Scheduler) Unused() float64 { return s.figures().unused }
+
+// SpareInNeed is Spare if all upkeep were put off, as NoteStarved would have it. It is the lesser of the last second's and the last few's.
+func (s *Scheduler) SpareInNeed() float64 { return s.figures().inNeed }
+
+// NoteStarved says that senders are being held back because the node lacks processor time. Upkeep then makes way for a while.
+func (s *Scheduler) NoteStarved() {
+	if s != nil {
+		s.starvedUntil.Store(int64(s.rt.Elapsed() + respite))
+	}
+}
 
 // figures never waits, since live work asks for them. A Job that has the mutex may have lost its core for tens of milliseconds.
 func (s *Scheduler) figures() *spareFigures {
@@ -169,15 +182,22 @@ func (s *Scheduler) startOf(class Class) time.Duration {
 // being late is not at the expense of the queries that someone waits for: those gain in proportion.
 func (s *Scheduler) weight(q *queue, now time.Duration) float64 {
 	if !q.class.interactive() {
-		return q.weight(now)
+		return s.ownWeight(q, now)
 	}
 	gained := 0.0
 	for class := Flush; class < Classes; class++ {
 		if duty := &s.queues[class]; duty.active > 0 {
-			gained += duty.weight(now) - weightings[class].floor
+			gained += s.ownWeight(duty, now) - weightings[class].floor
 		}
 	}
 	return q.weight(now) * (1 + gained/liveWeight)
+}
+
+func (s *Scheduler) ownWeight(q *queue, now time.Duration) float64 {
+	if int64(now) < s.starvedUntil.Load() && q.canBePutOff(now) {
+		return weightings[q.class].floor
+	}
+	return q.weight(now)
 }
 
 // charge counts some time against a class's share.
@@ -194,6 +214,9 @@ func (s *Scheduler) bill(q *queue, cost time.Duration, vacant bool, now time.Dur
 	s.ledger.bill(cost, vacant && q.class != Query, canWait)
 	if vacant && canWait && q.class.reads() {
 		s.ledger.reading += cost
+	}
+	if q.canBePutOff(now) {
+		s.ledger.upkeep += cost
 	}
 }
 

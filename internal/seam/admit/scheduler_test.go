@@ -174,6 +174,22 @@ func TestAnOverdueJobGetsHalfOfAFullCoreAndShowsItsArrears(t *testing.T) {
 	})
 }
 
+func TestUpkeepMakesWayForStarvedWritesForAWhile(t *testing.T) {
+	for overdue, want := range map[time.Duration]float64{time.Minute: 0.05, 3 * time.Minute: 0.5} {
+		onCore(t, 2, func(c *core) {
+			c.flood(admit.Upkeep, -overdue)
+			c.NoteStarved()
+			if classes, _ := c.shares(); !near(classes[admit.Upkeep], want) {
+				t.Errorf("upkeep that is %v overdue got %.2f of the core", overdue, classes[admit.Upkeep])
+			}
+			c.w.Sleep(10 * time.Second)
+			if classes, _ := c.shares(); !near(classes[admit.Upkeep], 0.5) {
+				t.Errorf("afterwards it got %.2f", classes[admit.Upkeep])
+			}
+		})
+	}
+}
+
 func TestWorkThatFallsBehindTakesOnlyWhatItNeedsAndStaysWithinItsBound(t *testing.T) {
 	for _, need := range []float64{0.2, 0.45} {
 		onCore(t, 2, func(c *core) {

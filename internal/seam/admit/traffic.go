@@ -63,7 +63,7 @@ func (s *Scheduler) bookTraffic(q *queue, bytes int) (wait time.Duration) {
 	s.readLedger(now)
 	// These are the shares of the cores that would pay for traffic at the price.
 	bySpare := l.unsent - keptShare
-	byRight := max(leastShare, l.liveShare*q.weight(now)/liveWeight*float64(sparePrice)/float64(megabyteCost))
+	byRight := max(leastShare, l.liveShare*s.ownWeight(q, now)/liveWeight*float64(sparePrice)/float64(megabyteCost))
 	each := func(perMegabyte time.Duration) time.Duration { return perMegabyte * time.Duration(bytes) >> 20 }
 	length := time.Duration(float64(each(sparePrice)) / max(bySpare, byRight) / s.machine.capacity())
 	wait = q.traffic.paidUntil - now
