@@ -229,7 +229,7 @@ func TestAFullBucketCanBeFreed(t *testing.T) {
 	r.awaitProblem("cold_store_failing", true)
 	r.command("settings", "--yes", "--cold-retention="+time.Since(earlyEnd).Round(time.Second).String())
 	store.await("the oldest data is gone", func() bool {
-		return !slices.ContainsFunc(store.objects(".raw."), func(name string) bool {
+		return !slices.ContainsFunc(slices.DeleteFunc(store.objects(".raw."), store.swept), func(name string) bool {
 			stem, _, _ := strings.Cut(name, ".raw.")
 			until, err := strconv.ParseInt(stem[strings.LastIndex(stem, "-")+1:], 10, 64)
 			r.must(err)

@@ -26,7 +26,8 @@ func TestExpiredDataGoesFromAVersionedBucketOrStatusSaysWhatKeepsIt(t *testing.T
 		for v := range server.Client.ListObjectsIter(t.Context(), "cold", minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
 			r.must(v.Err)
 			liveOrder := strings.HasPrefix(v.Key, "wattshed-orders-") && v.IsLatest
-			if !liveOrder && !strings.HasPrefix(v.Key, "wattshed-cluster-") && v.Key != "wattshed-claim" && !strings.HasPrefix(v.Key, "wattshed-scheme-") {
+			blank := v.IsLatest && !v.IsDeleteMarker && v.Size == 0 // It keeps a name from a late upload, for 40 minutes.
+			if !liveOrder && !blank && !strings.HasPrefix(v.Key, "wattshed-cluster-") && v.Key != "wattshed-claim" && !strings.HasPrefix(v.Key, "wattshed-scheme-") {
 				found = append(found, v)
 			}
 		}

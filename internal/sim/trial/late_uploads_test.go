@@ -70,7 +70,7 @@ func TestAnUploadThatGotNoAnswerLeavesNoErasedValue(t *testing.T) {
 		})
 		p.requireRefused(arrive)
 		p.requireFlag()
-		p.requireNoBlankAfter(10 * time.Minute)
+		p.requireRefusedOnceExpired(arrive)
 	}, expiredSoon)
 }
 
@@ -117,14 +117,11 @@ func (p *poster) requireFlag() {
 	p.require(found != nil, "no name has a flag")
 }
 
-func (p *poster) requireNoBlankAfter(wait time.Duration) {
-	p.Sleep(wait)
-	p.must(p.cold.Objects.List("", func(name string, size int64) error {
-		if _, ofTier := objstore.ParseName(name); ofTier && size == 0 {
-			return fmt.Errorf("the blank %s outlasts its time", name)
-		}
-		return nil
-	}))
+// requireRefusedOnceExpired lets an upload arrive after its time has expired, while a service would still take it.
+func (p *poster) requireRefusedOnceExpired(arrive func() error) {
+	p.Sleep(10 * time.Minute)
+	err := arrive()
+	p.require(errors.Is(err, bucket.ErrExists) && len(p.search()) == 0, "after its expiry the upload got %v, and erased values are in %v", err, p.search())
 }
 
 func TestAnAnsweredUploadThatComesAgainLeavesNoErasedValue(t *testing.T) {
@@ -135,6 +132,6 @@ func TestAnAnsweredUploadThatComesAgainLeavesNoErasedValue(t *testing.T) {
 			return false
 		})
 		p.requireRefused(again)
-		p.requireNoBlankAfter(10 * time.Minute)
+		p.requireRefusedOnceExpired(again)
 	}, expiredSoon)
 }

@@ -28,7 +28,10 @@ type deletion struct {
 func (s *sweeper) remove(o objstore.Object, v *verdict) error {
 	b, newest := s.keeper.tier.Bucket.Bucket, v.held.newest
 	if o.Until <= v.by.RetainedFrom {
-		return b.Delete(o.Name)
+		if s.keepsExpiredName(o) && bucket.Blank(b, o.Name) == nil {
+			return nil
+		}
+		return b.Delete(o.Name) // A full bucket takes no blank.
 	}
 	blank, free := func() error { return bucket.Blank(b, o.Name) }, func() error { return b.Delete(o.Name) }
 	if newest.Name != "" {

@@ -35,6 +35,16 @@ func (r *replays) note(below uint64, now time.Duration) {
 
 // keepsName reports whether an upload may still arrive under the name of a dead object or a blank, and bring back erased values.
 func (s *sweeper) keepsName(o objstore.Object, v *verdict) bool {
-	replayable := o.Revision >= s.replays.below || bucket.TakesOldUploads(s.keeper.tier.Bucket.Bucket)
-	return v.held.flagged[o.Name] || replayable && hasPoints(o) && s.keeper.editor.Format() >= cluster.FormatNamedUploads
+	atAnyAge := bucket.TakesOldUploads(s.keeper.tier.Bucket.Bucket) && s.guards(o)
+	return v.held.flagged[o.Name] || atAnyAge || s.keepsExpiredName(o)
+}
+
+// keepsExpiredName is keepsName for an object whose time has expired. Its upload may have been made just before that.
+func (s *sweeper) keepsExpiredName(o objstore.Object) bool {
+	return o.Revision >= s.replays.below && s.guards(o)
+}
+
+// guards reports whether an object's name is kept from an upload that has no flag.
+func (s *sweeper) guards(o objstore.Object) bool {
+	return hasPoints(o) && s.keeper.editor.Format() >= cluster.FormatNamedUploads
 }

@@ -80,3 +80,30 @@ func TestNoNameIsFreedWhereAnUploadOfAnyAgeIsTaken(t *testing.T) {
 		t.Errorf("a repeat of the upload got %v", err)
 	}
 }
+
+func TestANameStaysTakenIfItsTimeExpiresSoonAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	r := coldtest.New(t, time.Second)
+	r.Config, r.Interval = cluster.DefaultSettings(), int64(time.Second)
+	r.Config.Fields, r.Config.LateWindow, r.Config.ColdBucket = []string{"load"}, 10*time.Second, 10*time.Second
+	r.Config.HotRetention, r.Config.ColdRetention = time.Minute, 3*time.Minute
+	_, k := newLeader(r)
+	r.MustRun(k, 2*time.Minute, time.Second)
+	early := slices.DeleteFunc(r.Names(), func(name string) bool { return !strings.Contains(name, objstore.SummarySuffix) })
+	if r.MustRun(k, 10*time.Minute, 5*time.Second); len(early) == 0 || slices.Contains(r.Names(), early[0]) {
+		t.Fatalf("of %v, the first has not expired", early)
+	}
+	if err := r.Objects.PutNew(early[0], []byte("erased values")); !errors.Is(err, bucket.ErrExists) {
+		t.Errorf("a repeat of the upload got %v", err)
+	}
+	flag := early[0] + ".late"
+	if err := r.Objects.PutNew(flag, nil); err != nil {
+		t.Fatal(err)
+	}
+	r.MustRun(k, 50*time.Minute, 10*time.Second)
+	for _, name := range append(early, flag) {
+		if taken, err := objstore.Has(k.tier.Bucket, name); taken || err != nil {
+			t.Errorf("after an hour %s is taken: %v, with the error %v", name, taken, err)
+		}
+	}
+}

@@ -169,7 +169,8 @@ func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	}
 	timelines := slices.DeleteFunc(held.timelines, func(o objstore.Object) bool { return !v.deletesTimeline(o) })
 	blanks := slices.DeleteFunc(held.blanks, func(o objstore.Object) bool { return s.keepsName(o, v) })
-	for _, o := range slices.Concat(timelines, slices.DeleteFunc(append(blanks, held.expiredBlanks...), v.waits)) {
+	blanks = append(blanks, slices.DeleteFunc(held.expiredBlanks, s.keepsExpiredName)...)
+	for _, o := range slices.Concat(timelines, slices.DeleteFunc(blanks, v.waits)) {
 		if err := k.tier.Bucket.Delete(o.Name); err != nil {
 			return false, err
 		}

@@ -13,8 +13,8 @@ import (
 )
 
 // An upload that got no answer may arrive at any later time. An object with points is therefore put only if its name is free, and
-// a name that such an upload may bear is never free again until its time expires. Two kinds of empty object, or blank, see to that.
-// One takes the name itself. The other is a flag beside the name, and tells a sweep to leave that blank and not free.
+// a name that such an upload may bear is not free again until its time has expired and the ReplayWindow has passed. Two kinds of empty
+// object, or blank, see to that. One takes the name itself. The other is a flag beside the name, and tells a sweep to leave that blank and not free.
 
 // ReplayWindow outlasts the signature of an upload. A service takes that for 15 minutes on either side of its date, and a proxy may
 // deliver even an answered upload again until then. So no name is freed sooner.
