@@ -30,8 +30,8 @@ const (
 	slowFactor = 1.5
 	// A router that has failed is asked at most this often whether it is back.
 	recheckEvery = time.Second
-	// witnesses is how many other routers are checked at once, since a whole zone of them may be silent.
-	witnesses = 5
+	// secondOpinions is how many other routers are checked at once, since a whole zone of them may be silent.
+	secondOpinions = 5
 	// maxCheckBytes is more than a router's answer to a check.
 	maxCheckBytes = 4 << 10
 	// stoppingHeader is on the answers of a router that is about to close its port.
@@ -244,7 +244,7 @@ func (r *routers) anotherIs(least health, suspect *router, within time.Duration)
 			sound = append(sound, other)
 		}
 	}
-	asked := slices.Concat(sound, failed)[:min(len(r.list)-1, witnesses)]
+	asked := slices.Concat(sound, failed)[:min(len(r.list)-1, secondOpinions)]
 	answers := make(chan bool, len(asked))
 	for _, other := range asked {
 		go func() {

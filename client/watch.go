@@ -65,21 +65,21 @@ func (w *watch) verdict(waited time.Duration) error {
 		return errOverdue
 	}
 	if len(w.routers.list) > 1 && !w.begun.Load() {
-		witnessWithin := promptly
+		otherWithin := promptly
 		if waited >= farAfter {
-			witnessWithin = checkTimeout * 3 / 4
+			otherWithin = checkTimeout * 3 / 4
 		}
 		switch w.routers.check(w.to) {
 		case ready, unknown:
 			return nil
 		case unready:
 			// The request would likely be refused, but only after the router has tried for some seconds.
-			if w.unready.Store(true); w.routers.anotherIs(ready, w.to, witnessWithin) {
+			if w.unready.Store(true); w.routers.anotherIs(ready, w.to, otherWithin) {
 				return errUnready
 			}
 			return nil
 		case silent:
-			if w.routers.anotherIs(unready, w.to, witnessWithin) {
+			if w.routers.anotherIs(unready, w.to, otherWithin) {
 				return errSilent
 			}
 		}
