@@ -133,6 +133,9 @@ func (a *Agent) Beat() *rpc.Beat { return a.Endpoint.Beat() }
 // Congested returns for how long so far large messages have been reaching this node slowly.
 func (a *Agent) Congested() time.Duration { return a.Endpoint.Congested() }
 
+// SpareTime returns the share of the node's cores that more live work could lately have had.
+func (a *Agent) SpareTime() float64 { return a.Scheduler.Spare() }
+
 // Await waits until the view meets a condition or the timeout passes, and returns the newest view either way.
 func (a *Agent) Await(timeout time.Duration, done func(*cluster.View) bool) *cluster.View {
 	a.changed.Await(a.Runtime, timeout, func() bool { return done(a.View()) })

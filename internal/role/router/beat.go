@@ -11,12 +11,16 @@ import (
 // take turns, over at most longestRound beats.
 const callsPerBeat, longestRound = 56, 4
 
+// A router is hurried from when it has less than hurriedFrom of its time to spare, until it has hurriedUntil.
+const hurriedFrom, hurriedUntil = 0.3, 0.5
+
 // keepTime is the router's one task, which runs while it has requests. On each beat it lets the lanes send their
 // parcels, and refuses what has waited for too long, so no request needs a timer.
 func (r *Router) keepTime() {
 	sleep, beat, calls := r.rt.NewSignal(), r.agent.Beat(), r.calls.Load()
 	var round [longestRound]int // the lanes that waited in each of the last beats
 	var load storesLoad
+	var hurried bool
 	for turn, last := 0, r.rt.Elapsed(); ; {
 		number := beat.Number()
 		for beat.Number() == number {
@@ -32,7 +36,9 @@ func (r *Router) keepTime() {
 		calls += made
 		even := beat.Number()%int64(longStep/rpc.BeatLength) == 0
 		load = load.next(r.layout.Load().serving, now)
-		next := r.rhythm.next(int(made), scene{odd: !even, pressed: r.door.pressed(), crowded: r.agent.Crowded(), roomy: load.roomy})
+		spare := r.agent.SpareTime()
+		hurried = spare < hurriedFrom || hurried && spare < hurriedUntil
+		next := r.rhythm.next(int(made), scene{odd: !even, pressed: r.door.pressed(), crowded: r.agent.Crowded(), roomy: load.roomy, hurried: hurried})
 		for _, a := range next.answers {
 			a.give(r.rt.Elapsed())
 		}
@@ -42,7 +48,7 @@ func (r *Router) keepTime() {
 		if next.busy && r.agent.Crowded() {
 			step = max(step, rpc.BeatLength)
 		}
-		if !r.fewLanes() {
+		if !r.fewLanes() && !r.agent.HasRelays() {
 			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn.
 		}
 		r.step.Store(int64(step))
@@ -74,7 +80,7 @@ func (r *Router) sendEarly() {
 	if step == 0 || step >= rpc.BeatLength {
 		return
 	}
-	for _, l := range *r.lanes.Load() {
+	for _, l := range r.inUse.all() {
 		if l.waiting(beat) && r.takeCall() {
 			l.release()
 		}
@@ -89,7 +95,7 @@ func (r *Router) takeCall() bool {
 	return r.fewLanes() || r.spareCalls.Add(-1) >= 0
 }
 
-func (r *Router) fewLanes() bool { return r.liveLanes.Load() <= callsPerBeat }
+func (r *Router) fewLanes() bool { return len(r.layout.Load().serving) <= callsPerBeat }
 
 // sweep ends the waits that have lasted for long enough, and returns how many lanes have parcels to send.
 func (r *Router) sweep(load storesLoad) (waiting int) {
@@ -97,10 +103,10 @@ func (r *Router) sweep(load storesLoad) (waiting int) {
 	for _, memory := range [...]*stock{&r.queue.usual.bodies, &r.queue.large.bodies, &r.points, &r.unsure} {
 		memory.settle()
 	}
-	r.door.findLaggards(*r.lanes.Load(), load.full, now)
+	r.door.findLaggards(r.inUse.all(), load.full, now)
 	failover := r.door.look(now)
 	r.queue.sweep(now, failover && r.door.mostFull(live))
-	for _, l := range *r.lanes.Load() {
+	for _, l := range r.inUse.all() {
 		if l.sweep(now); l.waiting(beat) {
 			waiting++
 		}
@@ -111,7 +117,7 @@ func (r *Router) sweep(load storesLoad) (waiting int) {
 // sendInTurn lets as many of the waiting lanes send as the router's cores allow. It begins with the lane whose turn it
 // is, and returns the next such.
 func (r *Router) sendInTurn(turn, waiting int) (next int) {
-	lanes, beat := *r.lanes.Load(), r.agent.Beat().Number()
+	lanes, beat := r.inUse.all(), r.agent.Beat().Number()
 	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
 	if r.agent.HasRelays() { // Their calls share messages.
 		spare = max(spare, waiting)

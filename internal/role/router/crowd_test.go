@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -114,5 +115,44 @@ func TestSendersThatHaveRunOutOfConnectionsKeepTheBeatAmongManyRouters(t *testin
 		r.answerIn(commitTime)
 		r.Sleep(time.Second)
 		r.expect(r.lines(6, "amx", 0), "6", commitTime)
+	})
+}
+
+func TestARouterThatIsShortOfTimeSendsInEverySecondBeatAmongMany(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const groups, beats = 100, 50
+		c := r.newCrowd(1, groups)
+		r.cluster.Relayed, r.cluster.TeamIsBusy = true, true
+		for _, step := range []struct {
+			busy   float64
+			rounds int
+		}{{0.6, beats}, {0.8, beats / 2}, {0.6, beats / 2}, {0.4, beats}} {
+			r.cluster.RouterBusy = step.busy
+			c.run(1, 100, 2000, time.Second)
+			c.groupCalls = 0
+			if c.run(1, 100, 2000, beats*rpc.BeatLength); c.groupCalls > groups*(step.rounds+2) || c.groupCalls < groups*step.rounds*9/10 {
+				t.Errorf("at %v busy there were %d calls for each group, and not %d", step.busy, c.groupCalls/groups, step.rounds)
+			}
+		}
+	})
+}
+
+func TestGroupsThatGetNoPointsCostARouterNothing(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		c := r.newCrowd(1, 400)
+		router := c.routers[0]
+		c.run(1, 10, 2000, time.Second)
+		const narrow = 10
+		c.groups = narrow
+		if c.run(1, 50, 100, 5*time.Second); len(router.inUse.all()) != narrow {
+			t.Errorf("each beat visits %d lanes", len(router.inUse.all()))
+		}
+		c.groups = 400
+		c.run(1, 10, 2000, time.Second)
+		r.cluster.Recut(3, "001", "002")
+		r.Sleep(10 * time.Second)
+		if c.run(1, 10, 100, time.Second); !router.fewLanes() {
+			t.Error("the groups of a former scheme still make lanes take turns")
+		}
 	})
 }

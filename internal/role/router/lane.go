@@ -46,19 +46,14 @@ type lane struct {
 	starting   bool // a task is about to make a call
 	answeredAt time.Duration
 	load       int // its leader's, as of then
+	keptFor    int // the beats for which it stays in use if it is empty, or 0 if it is not in use
 }
 
-func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), forLate bool) *lane {
+func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), credit int) *lane {
 	l := &lane{router: r, send: send, pace: 1}
-	l.credit.Store(int64(batch.FirstCredit(len(r.agent.View().Routers()))))
+	l.credit.Store(int64(credit))
 	l.ramp.points.Store(rampFoot)
 	l.awaitedFrom.Store(math.MaxInt64)
-	r.adding.Lock()
-	defer r.adding.Unlock()
-	r.lanes.Store(new(append(*r.lanes.Load(), l)))
-	if !forLate {
-		r.liveLanes.Add(1)
-	}
 	return l
 }
 
@@ -141,6 +136,7 @@ func (l *lane) sweep(now time.Duration) {
 		ended = append(ended, p.fail(cmp.Or(down, stalled)))
 	}
 	l.advanceLine()
+	l.fadeUse()
 	l.mu.Unlock()
 	for _, q := range ended {
 		q.release()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -61,9 +62,10 @@ func (r *Router) current() (*cluster.View, *layout) {
 }
 
 func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
+	credit := batch.FirstCredit(len(r.agent.View().Routers()))
 	for _, p := range line.Partitions() {
 		for int(lateRoute(p.Group)) >= len(lanes) {
-			lanes = append(lanes, r.newRoute(route(len(lanes))))
+			lanes = append(lanes, r.newRoute(route(len(lanes)), credit))
 		}
 	}
 	l := &layout{timeline: line, lanes: lanes}
@@ -79,10 +81,10 @@ func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 	return l
 }
 
-func (r *Router) newRoute(to route) *lane {
+func (r *Router) newRoute(to route, credit int) *lane {
 	return r.newLane(func(timeout time.Duration, bundles [][]byte) ([]byte, error) {
 		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, bundles...)
-	}, to.isLate())
+	}, credit)
 }
 
 // answers reports whether any group that has a current partition is not taken for dead.

@@ -57,6 +57,7 @@ func (l *lane) offer(p *parcel) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.use()
 	line := l.line[p.class]
 	if mayPass := len(line) == 0 && !l.fillsStep() || p.place.isModest(); mayPass && l.hasCredit(p.class, p.place.overdraft()) {
 		l.gather(p)

@@ -161,6 +161,7 @@ type scene struct {
 	pressed bool // requests wait for their groups
 	crowded bool // many other routers are sending
 	roomy   bool // the stores have time for calls in every beat
+	hurried bool // the router itself is short of time
 }
 
 // next ends a beat in which so many calls were made.
@@ -211,6 +212,8 @@ func (h *rhythm) review(in scene) {
 	case h.calm > calmBeats:
 		h.step, h.count = 0, headcount{}
 	case quiet:
+	case in.crowded && in.hurried:
+		h.step = longStep // Its frames are as many in each step, however many points they carry.
 	case in.crowded && in.roomy:
 		h.step = rpc.BeatLength
 	case in.crowded && recent.waitsLong():

@@ -50,6 +50,8 @@ type Agent interface {
 	HasRelays() bool
 	// Crowded reports whether so many routers are writing that the leaders cannot bear calls off the beat.
 	Crowded() bool
+	// SpareTime returns the share of the node's cores that is to spare.
+	SpareTime() float64
 }
 
 // Router takes writes. It runs tasks only while it has points to send, so it needs no closing.
@@ -69,9 +71,7 @@ type Router struct {
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex
 
-	lanes     atomic.Pointer[[]*lane] // all that there have ever been
-	liveLanes atomic.Int64            // how many of them are not for late points
-	adding    sync.Mutex
+	inUse lanesInUse
 	// step is the time from one sending to the next: the beat, a part of it, or 0 if parcels go as they come.
 	step atomic.Int64
 	// spareCalls is how many more calls may start before the next beat, unless they are full or overdue.
@@ -103,7 +103,6 @@ func New(rt sched.Runtime, agent Agent, cores int, memory *admit.Budget) *Router
 	r.queue.large.bodies.start(memory.Part("large bodies", 0, bodiesCeiling))
 	r.points.start(memory.Part("points", pointsFloor, pointsCeiling))
 	r.unsure.start(memory.Part("unsure", unsureFloor, unsureCeiling))
-	r.lanes.Store(new([]*lane))
 	r.layout.Store(&layout{})
 	return r
 }

@@ -27,6 +27,8 @@ type Cluster struct {
 	CutOff, ControlDown bool
 	// Relayed says that the router's calls share messages, and TeamIsBusy that other routers' do too.
 	Relayed, TeamIsBusy bool
+	// RouterBusy is the share of its time that the router needs.
+	RouterBusy float64
 	// ControlDelay is how long control takes to give a view.
 	ControlDelay time.Duration
 	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
@@ -100,6 +102,9 @@ func (c *Cluster) Clock() *cluster.Clock { return &c.truth.Load().Clock }
 
 // Crowded implements router.Agent.
 func (c *Cluster) Crowded() bool { return c.TeamIsBusy }
+
+// SpareTime implements router.Agent.
+func (c *Cluster) SpareTime() float64 { return 1 - c.RouterBusy }
 
 // HasRelays implements router.Agent.
 func (c *Cluster) HasRelays() bool { return c.Relayed }
