@@ -30,10 +30,6 @@ const (
 	probeWidth  = 64
 )
 
-// Writes counts the lines that a router has accepted, and the lines or whole requests that it has
-// asked the sender to retry.
-type Writes struct{ Accepted, Deferred int64 }
-
 // Probe is one router's picture of what it can serve. A node that is not a router has a nil Probe,
 // which is ready and has no problems.
 type Probe struct {
@@ -44,8 +40,7 @@ type Probe struct {
 	mu      sync.Mutex
 	groups  []probed // of the last round
 	writes  func() Writes
-	counted Writes
-	refused trouble
+	refused refusals
 	unsure  trouble
 }
 
@@ -154,7 +149,7 @@ func (p *Probe) round() (answered bool) {
 	}
 	p.groups = groups
 	p.unsure.note(unsureError(unsure), now, now)
-	p.refused.note(p.refusals(), now, now)
+	p.refused.count(p.writes(), now)
 	return slices.Contains(errs, nil)
 }
 
@@ -183,20 +178,6 @@ func unsureError(unsure []timeline.GroupID) error {
 		return nil
 	}
 	return errors.New(cluster.Named("group", unsure))
-}
-
-// refusals returns an error if senders were asked to retry writes since the
-// last round.
-func (p *Probe) refusals() error {
-	before := p.counted
-	p.counted = p.writes()
-	if p.counted.Deferred == before.Deferred {
-		return nil
-	}
-	if p.counted.Accepted == before.Accepted {
-		return errors.New("all")
-	}
-	return errors.New("some")
 }
 
 // Ready returns why the router can store nothing, or nil. A router that can store some points is
