@@ -68,6 +68,14 @@ func newShares(rt sched.Runtime, all *admit.Budget) *shares {
 	return s
 }
 
+// Progress returns a count that grows while stores work on any of the Reader's queries, or have them in a queue.
+func (r *Reader) Progress() (sum int64) {
+	for size := range sizes {
+		sum += r.shares.hot[size].progress.Load() + r.shares.cold[size].progress.Load()
+	}
+	return sum
+}
+
 // readAheadLimit returns how much one large answer may borrow to read ahead.
 func (s *shares) readAheadLimit() int {
 	return int(min(mostAhead, s.ahead.Ceiling()/max(1, s.borrowers.Load())))

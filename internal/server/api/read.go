@@ -33,7 +33,7 @@ type question func(*readForm) plan.Plan
 
 // ReadRoutes returns a router's endpoints for reading.
 func ReadRoutes(reader *query.Reader) []Route {
-	forms, printers := newFormGate(reader.Memory, reader.View), newPrintJobs(reader.Cores())
+	forms, printers := newFormGate(reader.Memory, reader.View, reader.Progress), newPrintJobs(reader.Cores())
 	routes := append(prometheusRoutes(reader, forms), schemaRoute(reader))
 	routes = append(routes, forms.routes("/v1/history", writeReadError, serveHistory(reader))...)
 	for path, ask := range map[string]question{
@@ -188,7 +188,7 @@ func lastRows(f *readForm, limit int) plan.Plan {
 func ReplicaRoutes(
 	memory *admit.Budget, scan func(timeline.PartitionID, time.Duration) (point.Cursor[point.Series], error), view func() *cluster.View,
 ) []Route {
-	return newFormGate(memory, view).routes("/v1/replicas/{partition}/readings", writeReadError, func(w http.ResponseWriter, r *http.Request) {
+	return newFormGate(memory, view, func() int64 { return 0 }).routes("/v1/replicas/{partition}/readings", writeReadError, func(w http.ResponseWriter, r *http.Request) {
 		form := newReadForm(r, nil)
 		id, err := strconv.ParseUint(r.PathValue("partition"), 10, 32)
 		if err != nil {

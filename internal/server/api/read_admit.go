@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -19,10 +20,11 @@ const (
 	maxReadFormBytes = 8 << 20
 	// A form of up to smallFormBytes costs no more than its connection, and never waits.
 	smallFormBytes = 8 << 10
-	// The larger forms have formShare of the queries' memory, from before they are read until their answers end.
-	formShare = 0.8
-	// formWait is how long a form waits for its share.
-	formWait = 2 * time.Second
+	// Other forms hold a part of the queries' memory, from before they are read until their answers end. Those of which modestAtOnce
+	// fit in modestForms have that part, and a floor, so that neither larger forms nor answers can shut them out.
+	modestForms, modestFloor, modestAtOnce, largeForms = 0.3, 0.2, 8, 0.8
+	// A form waits its turn, unless the router's queries stand still for formPatience.
+	formPatience, longestFormWait = 2 * time.Second, 10 * time.Minute
 	// A form must arrive within formGrace, and the time that its size takes at slowestForm bytes a second.
 	formGrace   = 5 * time.Second
 	slowestForm = 512 << 10
@@ -38,21 +40,27 @@ func formCost(size int64) int64 {
 
 // formGate grants a read's parameters their memory before it reads them.
 type formGate struct {
-	memory *admit.Budget
-	view   func() *cluster.View
+	modest, large *admit.Budget
+	view          func() *cluster.View
+	// progress grows while stores work on the router's queries, and ended as forms give their memory back.
+	progress func() int64
+	ended    atomic.Int64
 }
 
-func newFormGate(queries *admit.Budget, view func() *cluster.View) formGate {
-	return formGate{queries.Part("forms", 0, formShare), view}
+func newFormGate(queries *admit.Budget, view func() *cluster.View, progress func() int64) *formGate {
+	return &formGate{
+		modest: queries.Part("forms", modestFloor*queries.FloorShare(), modestForms), large: queries.Part("large_forms", 0, largeForms),
+		view: view, progress: progress,
+	}
 }
 
 // routes serves a path by GET and POST. The handler finds the parameters in the request's Form, and refuse spells a failure.
-func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), handler http.HandlerFunc) []Route {
+func (g *formGate) routes(path string, refuse func(http.ResponseWriter, error), handler http.HandlerFunc) []Route {
 	known, isStrict := formParameters[path]
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		held, err := g.parse(w, r)
 		if held > 0 {
-			defer g.memory.Give(admit.Nobody, held)
+			defer g.give(r, held)
 		}
 		if err == nil {
 			err = logForm(r)
@@ -75,21 +83,39 @@ func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), h
 	return []Route{{"GET " + path, auth.Read, serve}, {"POST " + path, auth.Read, serve}}
 }
 
-// take leaves as much free as it takes, so that large forms cannot shut out smaller ones. For that reason none keeps a place in a queue.
-func (g formGate) take(bytes int64) bool {
-	const poll = 20 * time.Millisecond
-	wanted := max(bytes, min(2*bytes, g.memory.Ceiling()))
-	for deadline := time.Now().Add(formWait); !g.memory.Try(wanted); time.Sleep(poll) {
-		if time.Now().After(deadline) {
-			return false
+func (g *formGate) budgetFor(bytes int64) *admit.Budget {
+	if bytes <= g.modest.Ceiling()/modestAtOnce {
+		return g.modest
+	}
+	return g.large
+}
+
+// take reports whether a request's turn came. If so, give must follow.
+func (g *formGate) take(r *http.Request, bytes int64) bool {
+	const looks = 8
+	budget, moves := g.budgetFor(bytes), func() int64 { return g.progress() + g.ended.Load() }
+	if bytes > budget.Ceiling() {
+		return false
+	}
+	turn, seen := budget.Ask(admit.Owner(callerOf(r).Name), bytes), moves()
+	for began, still := time.Now(), 0; !turn.Wait(formPatience / looks); {
+		if still++; moves() != seen {
+			seen, still = moves(), 0
+		}
+		if still == looks || time.Since(began) > longestFormWait || r.Context().Err() != nil {
+			return turn.Withdraw()
 		}
 	}
-	g.memory.Give(admit.Nobody, wanted-bytes)
 	return true
 }
 
+func (g *formGate) give(r *http.Request, bytes int64) {
+	g.ended.Add(1)
+	g.budgetFor(bytes).Give(admit.Owner(callerOf(r).Name), bytes)
+}
+
 // parse returns the memory that it took, even if it fails.
-func (g formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, err error) {
+func (g *formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, err error) {
 	size := r.ContentLength
 	if size > maxReadFormBytes {
 		return 0, formError(&http.MaxBytesError{})
@@ -104,7 +130,7 @@ func (g formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, err
 	}
 	if total := size + int64(len(r.URL.RawQuery)); total > smallFormBytes {
 		held = formCost(total)
-		if !g.take(held) {
+		if !g.take(r, held) {
 			// A client that is still sending would see a broken connection, and not the refusal.
 			allowBody(w, size)
 			_, _ = io.Copy(io.Discard, r.Body)

@@ -32,7 +32,7 @@ const (
 type promAPI struct {
 	reader *query.Reader
 	engine *promql.Engine
-	forms  formGate
+	forms  *formGate
 }
 
 // promAnswer is the envelope of all of Prometheus's answers.
@@ -44,7 +44,7 @@ type promAnswer struct {
 	Warnings  []string `json:"warnings,omitempty"`
 }
 
-func prometheusRoutes(reader *query.Reader, forms formGate) []Route {
+func prometheusRoutes(reader *query.Reader, forms *formGate) []Route {
 	p := &promAPI{reader, promql.NewEngine(reader), forms}
 	return slices.Concat(
 		p.route("query", p.instant), p.route("query_range", p.overRange),
