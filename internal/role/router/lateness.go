@@ -17,6 +17,8 @@ const (
 	usualDelay, latenessMemory = rpc.BeatLength, 250
 	// A delay of over pausedAfter was a stop of the process, which says nothing of what follows.
 	pausedAfter = time.Second
+	// A write keeps leastLeft, in which idle groups would store it.
+	leastLeft = lastChance + 2*rpc.BeatLength
 )
 
 // lateness is a fading maximum of how late the router's task has run. Only that task changes it.
@@ -31,6 +33,12 @@ func (l *lateness) note(gap time.Duration) {
 	l.worst.Store(int64(worst))
 }
 
-func (l *lateness) margin() time.Duration {
-	return lateSteps * max(0, time.Duration(l.worst.Load())-usualDelay)
+// headStart returns how much of its time to answer is gone for a write that has lain unread for so long. One that can no longer be
+// answered in time, as after a pause, gains nothing from haste.
+func (l *lateness) headStart(unread time.Duration) time.Duration {
+	margin := min(lateSteps*max(0, time.Duration(l.worst.Load())-usualDelay), mostEarly)
+	if unread >= promised {
+		return margin
+	}
+	return min(unread+margin, AnswerWithin-leastLeft)
 }

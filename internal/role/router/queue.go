@@ -221,6 +221,11 @@ func (q *queue) serve(w *Write) {
 		return
 	}
 	began := r.rt.Elapsed()
+	if began+longestCatchUp > w.arrived+AnswerWithin && r.hasRested() {
+		w.release()
+		r.answer(w, r.Shed(point.SchemeUnsure, unconfirmed))
+		return
+	}
 	q.mu.Lock()
 	q.claiming++
 	q.mu.Unlock()

@@ -20,8 +20,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// AnswerWithin bounds the time from Offer to a Result. It leaves a margin to the 4 s that clients are promised.
-const AnswerWithin = 3500 * time.Millisecond
+// AnswerWithin bounds the time from a write's last byte to its Result. It leaves a margin to what clients are promised.
+const AnswerWithin, promised = 3500 * time.Millisecond, 4 * time.Second
 
 // Agent is a node's link to the cluster.
 type Agent interface {

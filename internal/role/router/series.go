@@ -25,6 +25,8 @@ const (
 	controlsTurn = time.Second
 	// confirmPatience bounds the wait for control to confirm the settings.
 	confirmPatience = 400 * time.Millisecond
+	// longestCatchUp allows for asking both control and the stores in vain.
+	longestCatchUp = 2 * confirmPatience
 	// confirmedFor is how long control's confirmation of the settings makes refusals final.
 	confirmedFor = 250 * time.Millisecond
 
@@ -91,6 +93,9 @@ func (r *Router) catchUp() {
 		r.series.awakeUntil.Store(int64(now + restBeforeAsking))
 	}
 }
+
+// hasRested reports whether catchUp would have to ask.
+func (r *Router) hasRested() bool { return r.rt.Elapsed() >= time.Duration(r.series.awakeUntil.Load()) }
 
 // askUnlessAway judges pledges by their age, since those from before a pause do not show that control is still away.
 func (r *Router) askUnlessAway(view *cluster.View) {

@@ -19,7 +19,7 @@ type Write struct {
 	Prefix string
 	// Memory is what the body takes now, in bytes. Cost is about how long it takes to read, in bytes of lines that take as long.
 	Memory, Cost int64
-	// Unread is for how long its last bytes may have waited for the port.
+	// Unread is for how long its last bytes have waited for the port.
 	Unread time.Duration
 	Sender *Sender
 	Source Source
@@ -86,7 +86,7 @@ func (r *Router) Offer(writes ...*Write) {
 	now := r.rt.Elapsed()
 	r.askedAt.Store(int64(now))
 	for _, w := range writes {
-		w.arrived, w.since, w.weighed = now-min(w.Unread+r.lateness.margin(), mostEarly), now, false
+		w.arrived, w.since, w.weighed = now-r.lateness.headStart(w.Unread), now, false
 		w.class, w.age = live, 0
 		if !w.Packed {
 			w.class, w.age = r.guessClass(w.Lines, w.Unit, now)

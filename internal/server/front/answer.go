@@ -146,7 +146,7 @@ func ServeWrite(w http.ResponseWriter, r *http.Request, format intake.Format) {
 	if outcome.Stored() {
 		done := make(chan intake.Outcome, 1)
 		c.working.Store(true)
-		c.server.Queue.Offer(&intake.Write{Body: body, Format: format, Sender: &c.sender, Done: func(o intake.Outcome) { done <- o }})
+		c.server.Queue.Offer(&intake.Write{Body: body, Format: format, Sender: &c.sender, WholeAt: c.socket.lastArrival(), Done: func(o intake.Outcome) { done <- o }})
 		outcome = <-done
 		c.lentWrites++
 		c.raise(writer)

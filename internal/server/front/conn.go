@@ -27,8 +27,8 @@ const (
 	closed
 )
 
-// socketBytes is about how much of a body the kernel may hold unread.
-const socketBytes = 4 << 20
+// A write that cannot have lain unread for promptRead is not worth asking the kernel about.
+const promptRead = 100 * time.Millisecond
 
 // A conn is one connection to the port.
 type conn struct {
@@ -47,13 +47,15 @@ type conn struct {
 	state    state
 	deadline atomic.Int64 // in elapsed time, or 0 if the loop waits for nothing from the peer
 	revisit  bool         // the next round has it already
-	head     head
-	began    time.Duration // when the request's head arrived
-	length   int           // of its body, or chunked
-	upload   intake.Upload
-	write    intake.Write
-	answer   []byte // the last 204
-	served   bool   // the loop has had a write of it since it was last lent
+	// unreadFrom is the earliest time at which the bytes that wait in the socket may have come.
+	unreadFrom time.Duration
+	head       head
+	began      time.Duration // when the request's head arrived
+	length     int           // of its body, or chunked
+	upload     intake.Upload
+	write      intake.Write
+	answer     []byte // the last 204
+	served     bool   // the loop has had a write of it since it was last lent
 }
 
 func drained(err error) bool { return err == errDrained || errors.Is(err, errDrained) } //nolint:errorlint // the usual case, made cheap
@@ -68,8 +70,8 @@ func (c *conn) read(r *reader, events uint32, now time.Duration) {
 	if c.state == lent || c.state == lending || c.state == closed {
 		return
 	}
-	if events != 0 && !c.revisit && c.state != storing {
-		c.write.WholeFrom = now // It is the loop's doing if the body is read later than that.
+	if events != 0 && !c.revisit {
+		c.unreadFrom = r.newsFrom
 	}
 	if events != 0 {
 		c.socket.readable = true
@@ -126,11 +128,11 @@ func (c *conn) receive(r *reader, now time.Duration) {
 			body.Release()
 			return
 		}
-		if c.length-len(c.upload.Bytes) > socketBytes {
-			c.write.WholeFrom = now
+		large, quota := c.length > intake.SmallBytes, roundBytes
+		if now-c.unreadFrom > overdueAfter {
+			quota = overdueBytes
 		}
-		large := c.length > intake.SmallBytes
-		if large && r.bulk >= roundBytes {
+		if large && r.bulk >= quota {
 			r.streaming = true
 			c.upload.Excuse(now)
 			r.putOff(c)
@@ -181,6 +183,9 @@ func (c *conn) submit(r *reader) {
 	c.write.Body, c.write.Format = c.upload.End(), c.head.plain.Format
 	if c.length == chunked {
 		c.write.Bytes = joinChunks(c.write.Bytes)
+	}
+	if c.write.WholeAt = elapsed(); c.write.WholeAt-c.unreadFrom > promptRead {
+		c.write.WholeAt = c.socket.lastArrival()
 	}
 	c.state, c.served = storing, true
 	c.deadline.Store(0)

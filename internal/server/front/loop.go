@@ -30,6 +30,9 @@ const (
 	// roundBytes bounds what a reader takes of large bodies in a round, so that small ones never wait long for the next.
 	// It is also how much a reader gathers for the queue.
 	roundBytes = 1 << 20
+	// On a full machine a round waits far longer for a core than it reads, and bodies would lie unread until their answers are due.
+	// So for those that have waited for overdueAfter, the bound is overdueBytes.
+	overdueAfter, overdueBytes = 250 * time.Millisecond, 16 * roundBytes
 )
 
 // roundLeads is how long before the router sends the rounds begin. Writes wait for that anyway, and the rounds get
@@ -64,6 +67,8 @@ type reader struct {
 	// streaming is set if a large body is under way, whose sender a pause would hold up.
 	streaming bool
 	took      time.Duration
+	// newsFrom is the earliest time at which what the round's events tell of may have come.
+	newsFrom time.Duration
 }
 
 func (l *loop) add(c *conn) error {
@@ -84,7 +89,9 @@ func (l *loop) remove(c *conn) {
 func (l *loop) run() {
 	events, readers := make([]unix.EpollEvent, maxEvents), []*reader{new(reader)}
 	var visits []visit
+	var drainedAt time.Duration // when the last poll began that left no event
 	for crew := 1; ; {
+		newsFrom, polledAt := drainedAt, elapsed()
 		var ready []unix.EpollEvent
 		var err error
 		if len(visits) > 0 {
@@ -95,11 +102,17 @@ func (l *loop) run() {
 		if err != nil {
 			return
 		}
+		if len(ready) < len(events) {
+			drainedAt = polledAt
+		}
 		visits = l.find(visits, ready)
 		for len(readers) < crew {
 			readers = append(readers, new(reader))
 		}
 		sharing := readers[:max(1, min(crew, len(visits)))]
+		for _, r := range sharing {
+			r.newsFrom = newsFrom
+		}
 		l.share(visits, sharing)
 		clear(visits)
 		visits = visits[:0]

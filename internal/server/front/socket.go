@@ -109,6 +109,22 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// lastArrival returns the elapsed time at which the kernel last got bytes for the socket, or the present if it does not say.
+func (s *socket) lastArrival() time.Duration {
+	at := elapsed()
+	ask := func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			at = elapsed() - time.Duration(info.Last_data_recv)*time.Millisecond
+		}
+	}
+	if s.polled == nil {
+		ask(uintptr(s.fd))
+	} else if raw, err := s.polled.SyscallConn(); err == nil {
+		_ = raw.Control(ask) // It fails only on a socket that is closed.
+	}
+	return at
+}
+
 // readPolled is s.polled.Read, by way of transfer.
 func (s *socket) readPolled(p []byte) (n int, _ error) {
 	var errno syscall.Errno

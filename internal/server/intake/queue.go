@@ -48,8 +48,8 @@ type Write struct {
 	Body
 	Format
 	Sender *router.Sender
-	// WholeFrom, if set, is the earliest elapsed time at which the body may have been there whole.
-	WholeFrom time.Duration
+	// WholeAt, if set, is the elapsed time at which the body's last byte reached this machine.
+	WholeAt time.Duration
 	// Done gets the outcome, on any goroutine. It must not block.
 	Done func(Outcome)
 
@@ -64,8 +64,8 @@ func (q *Queue) Offer(writes ...*Write) {
 		s := &w.source
 		*s = source{write: w, router: q.router}
 		s.queued.Sender, s.queued.Source, s.queued.Prefix = w.Sender, s, w.Prefix
-		if w.WholeFrom != 0 {
-			s.queued.Unread = now - w.WholeFrom
+		if w.WholeAt != 0 {
+			s.queued.Unread = now - w.WholeAt
 		}
 		s.describe(w.JSON || w.Encoding != Identity)
 		if w.Encoding != Identity {
