@@ -35,6 +35,7 @@ var (
 type door struct {
 	router *Router
 	full   [classes]atomic.Int64 // the lengths of wanted
+	dead   atomic.Int64          // how many serving groups were taken for dead at the last look
 
 	mu       sync.Mutex
 	held     []*waiter        // by place
@@ -64,10 +65,10 @@ type waiter struct {
 	repeat bool
 }
 
-// mostFull reports whether requests of a class wait for most of the groups.
+// mostFull reports whether requests of a class wait for most of the groups that are not taken for dead.
 func (d *door) mostFull(c class) bool {
 	full := d.full[c].Load()
-	return full > 0 && 2*full > int64(len(d.router.layout.Load().serving))
+	return full > 0 && 2*full > int64(len(d.router.layout.Load().serving))-d.dead.Load()
 }
 
 // pressed reports whether any request waits for credit.
@@ -205,6 +206,7 @@ func (d *door) look(now time.Duration) (failover bool) {
 	var refused []*waiter
 	d.mu.Lock()
 	d.looking = false
+	d.dead.Store(d.router.layout.Load().dead())
 	for c, lanes := range d.wanted {
 		for _, l := range lanes {
 			l.demands[c].wanted = false

@@ -91,3 +91,13 @@ func (r *Router) newRoute(to route, credit int) *lane {
 func (l *layout) answers() bool {
 	return slices.ContainsFunc(l.serving, func(group *lane) bool { return group.down.Load() == nil })
 }
+
+// dead counts the groups with a current partition that are taken for dead.
+func (l *layout) dead() (count int64) {
+	for _, group := range l.serving {
+		if group.down.Load() != nil {
+			count++
+		}
+	}
+	return count
+}

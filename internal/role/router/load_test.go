@@ -72,7 +72,7 @@ func TestAFloodIsShedEvenIfNoGroupAnswers(t *testing.T) {
 			return rpc.Errorf(rpc.Unavailable, "no answer")
 		}
 		const perSecond, seconds = 100, 10
-		if got := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(1000, "amx", 0) }); got.shed < perSecond*seconds*6/10 || sent > 3*batch.LeastCredit+1000 {
+		if got := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(1000, "amx", 0) }); got.shed < perSecond*seconds*3/4 || sent > 3*batch.LeastCredit+1000 {
 			t.Errorf("got %+v, and %d points were sent", got, sent)
 		}
 	})
