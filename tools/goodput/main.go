@@ -71,8 +71,8 @@ func (c *collector) post(url string, stamp int64) bool {
 	if err != nil {
 		return false
 	}
-	defer answer.Body.Close()
 	text, _ := io.ReadAll(answer.Body) // The status says enough.
+	answer.Body.Close()
 	if bodies.Put(body); answer.StatusCode/100 == 4 {
 		log.Fatalf("a batch is refused for good: %.300s", text)
 	}

@@ -53,13 +53,13 @@ func (c *crowd) appendLine(body []byte, group int, stamp int64) []byte {
 	return fmt.Appendf(body, "r,meter=%03d/%d load=1 %d\n", group, c.serial, stamp)
 }
 
-// run sends requests to each of the first few routers at random moments, and returns their waits in order.
-func (c *crowd) run(routers, perSecond, points int, length time.Duration) []time.Duration {
-	waits := make([]time.Duration, routers*perSecond*int(length/time.Second))
+// run sends requests to the first router at random moments, and returns their waits in order.
+func (c *crowd) run(perSecond, points int, length time.Duration) []time.Duration {
+	waits := make([]time.Duration, perSecond*int(length/time.Second))
 	_ = sched.Parallel(c.World, len(waits), len(waits), func(i int) error {
 		c.Sleep(c.Between(0, length))
 		start := c.Elapsed()
-		if result := c.routers[i%routers].Write(c.scattered(points), time.Nanosecond); result.Accepted != points {
+		if result := c.routers[0].Write(c.scattered(points), time.Nanosecond); result.Accepted != points {
 			c.t.Errorf("got %.300v", fmt.Sprint(result))
 		}
 		waits[i] = c.Elapsed() - start
@@ -80,7 +80,7 @@ func TestALoneRouterPacesItsCalls(t *testing.T) {
 		simulate(t, 1, func(r *rig) {
 			c := r.newCrowd(1, 400)
 			c.routers[0].cores = limit.cores
-			if waits := c.run(1, 50, 1000, 2*time.Second); slices.Max(waits) > limit.wait || c.groupCalls > limit.calls {
+			if waits := c.run(50, 1000, 2*time.Second); slices.Max(waits) > limit.wait || c.groupCalls > limit.calls {
 				t.Errorf("%d cores: %d calls, and waits up to %v", limit.cores, c.groupCalls, slices.Max(waits))
 			}
 		})
@@ -91,8 +91,8 @@ func TestLanesTakeNoTurnsWhileTheirCallsShareMessages(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		c := r.newCrowd(1, 400)
 		c.routers[0].cores, r.cluster.Relayed = 1, true
-		c.run(1, 50, 1000, time.Second)
-		if waits := c.run(1, 50, 1000, 2*time.Second); slices.Max(waits) > 55*time.Millisecond {
+		c.run(50, 1000, time.Second)
+		if waits := c.run(50, 1000, 2*time.Second); slices.Max(waits) > 55*time.Millisecond {
 			t.Errorf("a request waited %v", slices.Max(waits))
 		}
 	})
@@ -128,9 +128,9 @@ func TestARouterThatIsShortOfTimeSendsInEverySecondBeatAmongMany(t *testing.T) {
 			rounds int
 		}{{0.6, beats}, {0.8, beats / 2}, {0.6, beats / 2}, {0.4, beats}} {
 			r.cluster.RouterBusy = step.busy
-			c.run(1, 100, 2000, time.Second)
+			c.run(100, 2000, time.Second)
 			c.groupCalls = 0
-			if c.run(1, 100, 2000, beats*rpc.BeatLength); c.groupCalls > groups*(step.rounds+2) || c.groupCalls < groups*step.rounds*9/10 {
+			if c.run(100, 2000, beats*rpc.BeatLength); c.groupCalls > groups*(step.rounds+2) || c.groupCalls < groups*step.rounds*9/10 {
 				t.Errorf("at %v busy there were %d calls for each group, and not %d", step.busy, c.groupCalls/groups, step.rounds)
 			}
 		}
@@ -141,17 +141,17 @@ func TestGroupsThatGetNoPointsCostARouterNothing(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		c := r.newCrowd(1, 400)
 		router := c.routers[0]
-		c.run(1, 10, 2000, time.Second)
+		c.run(10, 2000, time.Second)
 		const narrow = 10
 		c.groups = narrow
-		if c.run(1, 50, 100, 5*time.Second); len(router.inUse.all()) != narrow {
+		if c.run(50, 100, 5*time.Second); len(router.inUse.all()) != narrow {
 			t.Errorf("each beat visits %d lanes", len(router.inUse.all()))
 		}
 		c.groups = 400
-		c.run(1, 10, 2000, time.Second)
+		c.run(10, 2000, time.Second)
 		r.cluster.Recut(3, "001", "002")
 		r.Sleep(10 * time.Second)
-		if c.run(1, 10, 100, time.Second); !router.fewLanes() {
+		if c.run(10, 100, time.Second); !router.fewLanes() {
 			t.Error("the groups of a former scheme still make lanes take turns")
 		}
 	})
