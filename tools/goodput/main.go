@@ -22,7 +22,7 @@ const (
 	// An attempt with no answer is left open after impatience, and the batch goes to the next router too.
 	impatience = 2 * time.Second
 	// polite requests at once keep the stores full, and none is refused.
-	polite = 96
+	polite = 256
 	// A line is as long as any other, so that its changing digits have fixed places.
 	lineFormat        = "reading,meter=%s voltage=23%03.1f,load=%05.3f,temperature=2%03.1f %013d\n"
 	loadAt, stampAt   = len("reading,meter=b00000000 voltage=230.0,load=0.0"), lineBytes - len("0000000000000\n")

@@ -175,7 +175,7 @@ func (d *door) hasExpired(w *waiter, now time.Duration) bool {
 	if w.split {
 		limit = restHeldFor
 	}
-	return freesSender || now-w.since > limit || w.deadline-now < lastChance
+	return freesSender || now-w.since > limit || w.deadline-now < lastChance+d.router.lateness.margin()
 }
 
 // countFull publishes how many lanes are wanted.

@@ -117,7 +117,7 @@ func (l *lane) sweep(now time.Duration) {
 	l.ramp.age(now)
 	down := l.down.Load()
 	isOver := func(p *parcel) bool {
-		return p.request != nil && (down != nil || p.request.deadline-now <= rpc.BeatLength)
+		return p.request != nil && (down != nil || p.request.left(now) <= rpc.BeatLength)
 	}
 	for _, c := range l.calls {
 		for _, p := range c.parcels {

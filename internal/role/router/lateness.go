@@ -7,12 +7,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// A router that is short of time reads a request late, sees late that its time is up, and writes the answer late. The half second that
-// AnswerWithin leaves is then too little. So the router measures how late its beats are, and gives requests that much less time.
+// A router that is short of time sees late that a request's time is up, and waits for a core again at each step of the answer. The half
+// second that AnswerWithin leaves is then too little. So the router measures how late its beats are, and gives up that much sooner.
 
 const (
 	// A request meets such a delay lateSteps times. It loses mostEarly at the most, and so still outlasts an election.
-	lateSteps, mostEarly = 3, 1200 * time.Millisecond
+	lateSteps, mostEarly = 5, 1200 * time.Millisecond
 	// A delay of up to usualDelay counts as none. A longer one fades by a part in latenessMemory with each beat.
 	usualDelay, latenessMemory = rpc.BeatLength, 250
 	// A delay of over pausedAfter was a stop of the process, which says nothing of what follows.
@@ -33,12 +33,16 @@ func (l *lateness) note(gap time.Duration) {
 	l.worst.Store(int64(worst))
 }
 
+// margin returns by how much sooner than its deadline a write has to be given up now.
+func (l *lateness) margin() time.Duration {
+	return min(lateSteps*max(0, time.Duration(l.worst.Load())-usualDelay), mostEarly)
+}
+
 // headStart returns how much of its time to answer is gone for a write that has lain unread for so long. One that can no longer be
 // answered in time, as after a pause, gains nothing from haste.
-func (l *lateness) headStart(unread time.Duration) time.Duration {
-	margin := min(lateSteps*max(0, time.Duration(l.worst.Load())-usualDelay), mostEarly)
+func headStart(unread time.Duration) time.Duration {
 	if unread >= promised {
-		return margin
+		return 0
 	}
-	return min(unread+margin, AnswerWithin-leastLeft)
+	return min(unread, AnswerWithin-leastLeft)
 }

@@ -3,6 +3,8 @@ package router
 import (
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 func TestTheTimeThatAWriteLayUnreadCounts(t *testing.T) {
@@ -29,5 +31,16 @@ func TestAWriteThatWaitedOutAPauseIsStored(t *testing.T) {
 		if result := r.Await(&Write{Lines: []byte(r.lines(3, "amx", 0)), Unit: time.Nanosecond, Sender: new(Sender), Unread: time.Minute}); result.Accepted != 3 {
 			t.Errorf("got %+v", result)
 		}
+	})
+}
+
+func TestARouterThatBecomesLateGivesUpSoonerOnTheWritesThatItHolds(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.silence(1)
+		r.Go(func() {
+			r.Sleep(2 * time.Second)
+			r.lateness.note(5 * rpc.BeatLength)
+		})
+		r.expect(r.lines(1, "a", 0), "0 unavailable[1]", 3*time.Second)
 	})
 }

@@ -61,7 +61,7 @@ func (q *queue) push(now time.Duration, writes ...*Write) {
 	defer q.mu.Unlock()
 	for _, w := range writes {
 		w.charged = w.Cost + requestCost
-		w.place = q.fairness[w.class].place(w.since, w.age, w.charged, w.Sender.charge(w.class, w.charged, now))
+		w.place = q.fairness[w.class].place(w, w.Sender.charge(w.class, w.charged, now))
 		c := q.crewOf(w)
 		heap.Push(&c.waiting[w.class], w)
 		c.load += w.charged
@@ -221,7 +221,7 @@ func (q *queue) serve(w *Write) {
 		return
 	}
 	began := r.rt.Elapsed()
-	if began+longestCatchUp > w.arrived+AnswerWithin && r.hasRested() {
+	if began+longestCatchUp+r.lateness.margin() > w.arrived+AnswerWithin && r.hasRested() {
 		w.release()
 		r.answer(w, r.Shed(point.SchemeUnsure, unconfirmed))
 		return
@@ -253,7 +253,7 @@ func (q *queue) sweep(now time.Duration, failover bool) {
 		q.excusedAt = now
 	}
 	expired := func(w *Write) bool {
-		return q.claiming == 0 && now-max(w.since, q.excusedAt) > queuedFor || now-w.arrived > longestQueued
+		return q.claiming == 0 && now-max(w.since, q.excusedAt) > queuedFor || now-w.arrived > longestQueued-q.router.lateness.margin()
 	}
 	for class := range classes {
 		q.fairness[class].fade()

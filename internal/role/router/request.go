@@ -40,6 +40,11 @@ func (r *Router) newRequest(w *Write) *request {
 	return q
 }
 
+// left returns how much longer the request may wait for its outcomes.
+func (q *request) left(now time.Duration) time.Duration {
+	return q.deadline - q.router.lateness.margin() - now
+}
+
 // count takes a leader's answer for some lines: an outcome for each, or none if all were accepted.
 func (q *request) count(lines []uint32, outcomes []byte) {
 	q.mu.Lock()

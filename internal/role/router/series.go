@@ -220,14 +220,16 @@ func (r *Router) Confirm(result Result) Result {
 		return result
 	}
 	result.Unconfirmed = nil
-	now, view, err := r.rt.Elapsed(), r.agent.View(), error(nil)
-	if now >= time.Duration(r.series.confirmedUntil.Load()) {
-		view, err = r.agent.Fresh(min(confirmPatience, max(result.confirmBy-now, silentPatience)))
-		if err == nil {
+	now, view := r.rt.Elapsed(), r.agent.View()
+	confirmed := now < time.Duration(r.series.confirmedUntil.Load())
+	if !confirmed && now < result.confirmBy {
+		fresh, err := r.agent.Fresh(min(confirmPatience, max(result.confirmBy-now, silentPatience)))
+		if confirmed = err == nil; confirmed {
+			view = fresh
 			r.series.confirmedUntil.Store(int64(now + confirmedFor))
 		}
 	}
-	if err == nil && !view.OrdersInDoubt() &&
+	if confirmed && !view.OrdersInDoubt() &&
 		view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields) && used.AgeLimit() >= view.Settings.AgeLimit() {
 		return result
 	}

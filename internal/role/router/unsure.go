@@ -80,7 +80,7 @@ func whyUnsure(view *cluster.View) *failure {
 
 // viewTime is how much longer the request may wait for a view.
 func (q *request) viewTime() time.Duration {
-	return q.deadline - storeAllowance - q.router.rt.Elapsed()
+	return q.left(q.router.rt.Elapsed()) - storeAllowance
 }
 
 // reach returns where the horizon is expected to be when the request must stop waiting for a view.

@@ -28,7 +28,7 @@ type Write struct {
 	since   time.Duration // when its wait began, which leaves out its own unpacking
 	weighed bool          // its Cost has been measured
 	class   class
-	age     time.Duration // of its points, if they are live
+	age     time.Duration // of its points, unless they are late
 	place   place
 	charged int64 // to its Sender
 	counted int64 // in stock
@@ -86,7 +86,7 @@ func (r *Router) Offer(writes ...*Write) {
 	now := r.rt.Elapsed()
 	r.askedAt.Store(int64(now))
 	for _, w := range writes {
-		w.arrived, w.since, w.weighed = now-r.lateness.headStart(w.Unread), now, false
+		w.arrived, w.since, w.weighed = now-headStart(w.Unread), now, false
 		w.class, w.age = live, 0
 		if !w.Packed {
 			w.class, w.age = r.guessClass(w.Lines, w.Unit, now)
@@ -102,8 +102,8 @@ func (r *Router) Offer(writes ...*Write) {
 // answer ends a write, whose body has been released.
 func (r *Router) answer(w *Write, result Result) {
 	now := r.rt.Elapsed()
-	result.confirmBy = w.arrived + AnswerWithin + confirmPatience/4
-	mayWait := !result.Retryable() && now-w.arrived < AnswerWithin-longStep
+	result.confirmBy = w.arrived + AnswerWithin + confirmPatience/4 - r.lateness.margin()
+	mayWait := !result.Retryable() && now-w.arrived < AnswerWithin-longStep-r.lateness.margin()
 	if a := (answer{w, result}); r.rhythm.leave(a, mayWait) {
 		a.give(now)
 	}
