@@ -15,7 +15,7 @@ var orderBugs = []bug{
 		{"storage/objstore/lacked_deletes.go", "if deletes && !passed", "if false && deletes && !passed"},
 	}},
 	{"a sweep frees the name of a recent upload", directed(trialFolder, "TestAnAnsweredUploadThatComesAgainLeavesNoErasedValue"), []edit{
-		{"storage/cold/replays.go", "replayable && hasPoints(o)", "replayable && false"},
+		{"storage/cold/replays.go", "o.Revision >= s.replays.below && s.guards(o)", "o.Revision >= s.replays.below && false"},
 	}},
 	{"a leader takes its predecessor's entry for a copy's", directed(trialFolder, "TestALeaderThatDiesWithinAnOrderNeedsNoOperator"), []edit{
 		{"role/control/record.go", "len(entries) == 1 && own(entries[0])", "len(entries) == 1 && own(entries[0]) && entries[0].Blank()"},

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 const (
@@ -329,7 +330,10 @@ func (t *trial) emptied() error {
 			}
 		}
 	}
-	return t.cold.Objects.List(t.with(cluster.Store)[0].node.Agent.View().Cluster+"/", func(name string, _ int64) error {
+	return t.cold.Objects.List(t.with(cluster.Store)[0].node.Agent.View().Cluster+"/", func(name string, size int64) error {
+		if o, ok := objstore.ParseName(name); ok && !o.Manifest && size == 0 {
+			return nil // A blank keeps its name for 40 minutes after the upload, which outlasts any trial.
+		}
 		isTable := strings.Contains(name, ".labels.") || strings.Contains(name, ".exchanges.")
 		if t.editing && (isTable || strings.Contains(name, "/1/manifest-")) {
 			return nil // Labels and exchanges never expire, and the first group's manifests name them.
