@@ -52,6 +52,8 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"control's leader that is late":   {in: leadSituation{leading: true, delay: 200 * ms, patient: true, heirs: quick}, at: never},
 		"one that is merely overloaded":   {in: leadSituation{leading: true, delay: time.Minute, full: true, heirs: quick}, at: never},
 		"one whose disk stalls on top":    {in: leadSituation{leading: true, delay: stallAfter, full: true, diskDelay: stallAfter, heirs: quick}, move: giveWay, at: urgentTicks},
+		"one whose group has stood still": {state: contender{excusedUntil: resumedTicks}, in: leadSituation{leading: true, delay: 2 * time.Second, heirs: quick}, move: giveWay, at: resumedTicks + urgentTicks - 1},
+		"one whose group stands still":    {in: leadSituation{leading: true, delay: 2 * time.Second, stoodStill: stillTicks, heirs: quick}, at: never},
 		"one that has stalled":            {in: leadSituation{leading: true, delay: 500 * ms, patient: true, heirs: quick}, move: giveWay, at: urgentTicks},
 		"a late one whose heir is busy":   {in: leadSituation{leading: true, delay: 500 * ms, heirs: doubtful}, at: never},
 		"a stalled one with that heir":    {in: leadSituation{leading: true, delay: 700 * ms, heirs: doubtful}, move: giveWay, at: urgentTicks},

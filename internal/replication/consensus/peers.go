@@ -94,6 +94,14 @@ func (p *peers) isolated(members durable.Membership) bool {
 	return !members.Majority(func(id uint64) bool { return id == p.self || p.quietFor(id) < doubtTicks })
 }
 
+// isolatedFor returns for how many ticks, up to stillTicks, the replica has heard no majority.
+func (p *peers) isolatedFor(members durable.Membership) (ticks uint64) {
+	for ticks < stillTicks && !members.Majority(func(id uint64) bool { return id == p.self || p.quietFor(id) <= ticks }) {
+		ticks++
+	}
+	return ticks
+}
+
 // standing returns another member's standing. One that has fallen silent is unfit.
 func (p *peers) standing(id uint64) standing {
 	if p.silent(id) {

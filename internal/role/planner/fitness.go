@@ -18,7 +18,7 @@ const (
 	// A store is unreachable once routers have had no answer in silentStrikes different seconds, each within blameFor of the one before,
 	// though control has heard from it within heardWithin.
 	silentStrikes, blameFor, heardWithin = 2, 3500 * time.Millisecond, 1500 * time.Millisecond
-	// If it is full, or just after a store has left or returned, that takes shakenStrikes.
+	// Just after a store has left or returned, that takes shakenStrikes.
 	shakenStrikes = 6
 	// trialTime is how long routers take to try every group, and to report on it.
 	trialTime = 6 * time.Second
@@ -100,6 +100,7 @@ func (b *blame) note(now time.Duration, router string) {
 
 // watchFitness finds the stores that have a handicap, or have given way.
 func (p *Planner) watchFitness(view *cluster.View) {
+	p.excuseHeldUpStores(view)
 	sound := p.soundRouters(view)
 	bucketWorks, seated, deposed := p.mostReachBucket(view), seatedStores(view), p.deposedStores(view)
 	routers := len(slices.DeleteFunc(view.Routers(), func(n *cluster.Node) bool { return n.Down }))
@@ -138,15 +139,30 @@ func (p *Planner) watchFitness(view *cluster.View) {
 	}
 }
 
-// provesSilence reports whether so many seconds with no answer show that routers cannot reach a store. One that is full, or has a
-// backlog, answers late, and that may pass for silence.
+// excuseHeldUpStores finds the groups in which most members stand still. The rest can answer no write either, and will have a backlog.
+func (p *Planner) excuseHeldUpStores(view *cluster.View) {
+	for _, g := range dataGroups(view) {
+		unheard := 0
+		for _, m := range g.Members {
+			unheard += oneIf(p.now-p.nodes[m.Node].pressed.last > heardWithin)
+		}
+		if 2*unheard <= len(g.Members) {
+			continue
+		}
+		for _, m := range g.Members {
+			p.nodes[m.Node].behindAt = p.now
+		}
+	}
+}
+
+// provesSilence reports whether so many seconds with no answer show that routers cannot reach a store. One that is full, or has stood
+// still, answers late, and among many routers that always passes for silence with some. One that they cannot reach does not stay full.
 func (p *Planner) provesSilence(s *nodeState, strikes int) bool {
 	shaken := p.disturbances.shakenAt != 0 && p.now-p.disturbances.shakenAt < effectTime
-	wasFull := s.fullAt != 0 && p.now-s.fullAt <= blameFor
 	switch {
-	case shaken && s.choked.on:
+	case s.behindAt != 0 && p.now-s.behindAt <= blameFor:
 		return false
-	case shaken || wasFull:
+	case shaken:
 		return strikes >= shakenStrikes
 	}
 	return strikes >= silentStrikes

@@ -342,6 +342,17 @@ func TestAStoreThatRoutersCannotReachHandsOverAndIsSeldomTriedAgain(t *testing.T
 	}
 }
 
+func TestAFullStoreThatARouterCallsSilentKeepsItsLeads(t *testing.T) {
+	f := steadyFarm(t, 12, 0.45)
+	changes := len(f.changes)
+	f.machines["s0004"].speed *= f.machines["s0004"].work / 0.92
+	f.run(2 * time.Second)
+	f.silent = []string{"s0004"}
+	if f.run(20 * time.Second); len(f.changes) > changes {
+		t.Errorf("%+v", f.changes[changes:])
+	}
+}
+
 func TestAStoreThatReturnsFromACutGetsTimeToReachTheColdStoreAgain(t *testing.T) {
 	f := steadyFarm(t, 6, 0.3, "a", "b", "c")
 	f.view.Node("s0001").Down = true
