@@ -102,8 +102,14 @@ func (r *Router) Offer(writes ...*Write) {
 // answer ends a write, whose body has been released.
 func (r *Router) answer(w *Write, result Result) {
 	now := r.rt.Elapsed()
-	result.confirmBy = w.arrived + AnswerWithin + confirmPatience/4 - r.lateness.margin()
-	mayWait := !result.Retryable() && now-w.arrived < AnswerWithin-longStep-r.lateness.margin()
+	due := w.arrived + AnswerWithin - r.lateness.margin()
+	hasTime := now < due-longStep
+	if hasTime {
+		result.confirmBy = due
+	} else {
+		result = r.Confirm(result) // It has no time to wait, and so does not.
+	}
+	mayWait := hasTime && !result.Retryable()
 	if a := (answer{w, result}); r.rhythm.leave(a, mayWait) {
 		a.give(now)
 	}

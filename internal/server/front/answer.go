@@ -21,7 +21,7 @@ const reservePatience = 2 * time.Second
 func (c *conn) finish(outcome intake.Outcome) {
 	now := elapsed()
 	if !outcome.Stored() {
-		go c.refuse(outcome, false)
+		c.startRefusal(outcome, now)
 		return
 	}
 	c.mu.Lock()
@@ -36,10 +36,27 @@ func (c *conn) finish(outcome intake.Outcome) {
 	c.answeredLocked(http.StatusNoContent, next, ended || ending || err != nil, now)
 }
 
+// startRefusal does not block. On a full machine a new goroutine can wait for tenths of a second, so an answer that is soon due does
+// without one if it is final and short.
+func (c *conn) startRefusal(outcome intake.Outcome, now time.Duration) {
+	const pressingAfter, fewLinesBytes = 2 * time.Second, 256
+	if now-c.write.WholeAt < pressingAfter || outcome.Unconfirmed != nil || pinnedBy(outcome) > fewLinesBytes {
+		go c.refuse(outcome, false)
+	} else if r := c.server.explain(c, outcome); r.length > shortAnswer {
+		go c.send(r, false)
+	} else {
+		c.send(r, false)
+	}
+}
+
 // refuse answers a write that was not stored whole, and closes the connection if its body was not read to its end.
 func (c *conn) refuse(outcome intake.Outcome, broken bool) {
-	status, length, body, release := c.server.explain(c, outcome)
-	defer release()
+	c.send(c.server.explain(c, outcome), broken)
+}
+
+// send blocks only for a refusal that is longer than shortAnswer.
+func (c *conn) send(r refusal, broken bool) {
+	defer r.release()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.state == closed {
@@ -48,25 +65,25 @@ func (c *conn) refuse(outcome intake.Outcome, broken bool) {
 	next, ended := c.peek()
 	ending := broken || c.server.ends(c, elapsed())
 	out := bufio.NewWriter(c.stream)
-	_, _ = out.Write(c.server.appendHead(out.AvailableBuffer(), status, ending))
-	if outcome.GroupsFull {
+	_, _ = out.Write(c.server.appendHead(out.AvailableBuffer(), r.status, ending))
+	if r.groupsFull {
 		_, _ = out.WriteString(GroupsFullHeader + ": true\r\n")
 	}
-	_, _ = out.WriteString("Content-Type: application/json\r\nContent-Length: " + strconv.Itoa(length) + "\r\n\r\n")
+	_, _ = out.WriteString("Content-Type: application/json\r\nContent-Length: " + strconv.Itoa(r.length) + "\r\n\r\n")
 	var err error
-	if length <= shortAnswer {
-		body(out)
+	if r.length <= shortAnswer {
+		r.body(out)
 		err = out.Flush()
 	} else if err = c.blockLocked(); err == nil {
 		_ = c.stream.SetWriteDeadline(time.Now().Add(transferTimeout))
 		c.mu.Unlock()
-		body(out)
+		r.body(out)
 		err = out.Flush()
 		c.mu.Lock()
 		_ = c.stream.SetWriteDeadline(time.Time{})
 	}
 	if c.state != closed {
-		c.answeredLocked(status, next, ended || ending || err != nil, elapsed())
+		c.answeredLocked(r.status, next, ended || ending || err != nil, elapsed())
 	}
 }
 
@@ -113,23 +130,36 @@ func currentDate() string {
 	return last.text
 }
 
-// explain concludes an outcome that is not Stored, and returns its answer. A set of millions of lines is memory that
-// a slow reader pins, like a body, so it is counted until release is called.
-func (s *Server) explain(c *conn, outcome intake.Outcome) (status, length int, body func(*bufio.Writer), release func()) {
-	pinned := 0
-	for _, refusal := range outcome.Refused {
-		pinned += refusal.Lines.Bytes()
+// A refusal is the answer for an outcome that is not Stored.
+type refusal struct {
+	status, length int
+	groupsFull     bool
+	body           func(*bufio.Writer)
+	release        func()
+}
+
+// pinnedBy returns the memory of an outcome's lines.
+func pinnedBy(outcome intake.Outcome) (bytes int) {
+	for _, refused := range outcome.Refused {
+		bytes += refused.Lines.Bytes()
 	}
-	release = func() {}
-	if pinned > intake.SmallBytes {
-		release = c.reserve(s.Uploads, pinned)
+	return bytes
+}
+
+// explain concludes an outcome, and returns its answer. A set of millions of lines is memory that a slow reader pins, like a body,
+// so it is counted until release is called.
+func (s *Server) explain(c *conn, outcome intake.Outcome) refusal {
+	r := refusal{groupsFull: outcome.GroupsFull, release: func() {}}
+	if pinned := pinnedBy(outcome); pinned > intake.SmallBytes {
+		r.release = c.reserve(s.Uploads, pinned)
 	}
-	status, body = s.Explain(s.Queue.Conclude(outcome))
+	r.status, r.body = s.Explain(s.Queue.Conclude(outcome))
 	var size counter
 	out := bufio.NewWriter(&size)
-	body(out)
+	r.body(out)
 	_ = out.Flush()
-	return status, int(size), body, release
+	r.length = int(size)
+	return r
 }
 
 type counter int
@@ -162,18 +192,18 @@ func ServeOutcome(w http.ResponseWriter, r *http.Request, outcome intake.Outcome
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	status, length, body, release := c.server.explain(c, outcome)
-	defer release()
+	refused := c.server.explain(c, outcome)
+	defer refused.release()
 	// Setting a deadline fails only on a connection that has ended, and writing only when there is no one to tell.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
-	if outcome.GroupsFull {
+	if refused.groupsFull {
 		w.Header().Set(GroupsFullHeader, "true")
 	}
 	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(length))
-	w.WriteHeader(status)
+	w.Header().Set("Content-Length", strconv.Itoa(refused.length))
+	w.WriteHeader(refused.status)
 	out := bufio.NewWriter(w)
-	body(out)
+	refused.body(out)
 	_ = out.Flush()
 }
 
