@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
@@ -196,12 +198,8 @@ func TestAPausedRouterDropsOnlyTheOrdersWhoseCallersHaveLeft(t *testing.T) {
 		return conn.(*net.TCPConn)
 	}
 	router.Pause()
-	localtest.Eventually(t, func() error {
-		if resp, err := (&http.Client{Timeout: 100 * time.Millisecond}).Get(router.URL() + "/ready"); err == nil {
-			return cmp.Or(resp.Body.Close(), io.ErrNoProgress)
-		}
-		return nil
-	})
+	// The parent hears of the stop once every thread has stopped.
+	must(t, unix.Waitid(unix.P_PID, router.PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil))
 	must(t, grant("abandoned").Close())
 	listening := grant("awaited")
 	defer listening.Close()

@@ -28,7 +28,17 @@ func command(name string, args ...string) error {
 
 func image(dir string) string { return dir + ".img" }
 
-func mount(dir string) error { return command("mount", "-o", "loop", image(dir), dir) }
+// mount makes sure that the file system works. A mount namespace that is made during the run gets a copy of each mount, which keeps the
+// file system that a power cut has shut down. Mounting its image again then gives that one back.
+func mount(dir string) error {
+	if err := command("mount", "-o", "loop", image(dir), dir); err != nil {
+		return err
+	}
+	if _, err := os.ReadDir(dir); err != nil {
+		return fmt.Errorf("another mount namespace may hold this disk, so run under `unshare --mount`: %w", err)
+	}
+	return nil
+}
 
 // mountDisks gives each process a small file system, if the run asks for that. Their images stay, for a look afterwards.
 func (b *breaker) mountDisks() (unmount func(), err error) {
