@@ -71,6 +71,8 @@ type Selector struct {
 	Parts bool
 	// Flows asks for the Flow of each of those parts too.
 	Flows bool
+	// Lone lets a cursor give LoneReadings in the place of those, which costs a fraction.
+	Lone bool
 	// Steps is a hint beside Parts: it gives the step that holds a time. A cursor may add up a meter's parts within a step, under the
 	// time of the first. A part counts at the first time that its points can have.
 	Steps func(t int64) (start, end int64)

@@ -22,6 +22,24 @@ type FieldSummaries struct {
 	Min, Max, Sum []Value
 	// Flows is empty unless the selector asks for them, and some of the buckets have one.
 	Flows []Flow
+	// Lone may be set if the selector allows that. It then takes the place of the Flows, and Min, Max and Sum may hold anything.
+	Lone LoneReadings
+}
+
+// LoneReadings are those of some buckets that have one reading each. A value is its integer with Scale decimal places.
+type LoneReadings struct {
+	Times, Integers []int64
+	Scale           int
+}
+
+// Slice returns the figures of the buckets from index from up to to, which share f's memory.
+func (f *FieldSummaries) Slice(from, to int) FieldSummaries {
+	part := FieldSummaries{Counts: f.Counts[from:to], Min: f.Min[from:to], Max: f.Max[from:to], Sum: f.Sum[from:to]}
+	part.Flows = f.Flows[min(from, len(f.Flows)):min(to, len(f.Flows))]
+	if len(f.Lone.Times) > 0 {
+		part.Lone = LoneReadings{f.Lone.Times[from:to], f.Lone.Integers[from:to], f.Lone.Scale}
+	}
+	return part
 }
 
 // Append adds the figures of one more bucket.

@@ -184,6 +184,25 @@ func TestTheSoundStepThatUndoesAFallIsMarkedAndTheHoursBetweenAreNot(t *testing.
 	}
 }
 
+// A store books the middle of a run with no break by itself. A fall in another group must still mark all that it can.
+func TestAFallInAnotherGroupMarksTheEndsOfALongSoundRun(t *testing.T) {
+	const hours, leaves, returns = 240, 40, 200
+	for _, gap := range []int64{60 * second, 30 * 60 * second} {
+		perHour := int(oneHour / gap)
+		points := readingsOf(longBegin, gap, seriesOf(hours*perHour+1, func(i int) float64 {
+			// The steps around each move fall, by less than the others rise.
+			return float64(1000+i*4-5*min(1, i/(leaves*perHour))-5*min(1, i/(returns*perHour))) / 10
+		})...)
+		c := energyCluster(kindOf(t, "register"), alternating(t, longBegin+leaves*oneHour, longBegin+returns*oneHour), points)
+		for _, coldBelow := range []int64{longBegin - oneDay, longBegin + 11*oneDay} {
+			coolBelow(c, coldBelow)
+			q := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}, Hold: time.Hour}
+			q.From, q.To = longBegin, longBegin+hours*oneHour
+			checkAgainstOracle(t, c, q, points, energy.Facts{}, coldBelow)
+		}
+	}
+}
+
 // A store books the middle of a long range by itself, and leaves its ends to the router. The false zeros cross from one to the other.
 func TestALongRangeKeepsTheEnergyOfAFalseStandstillWhereverItLies(t *testing.T) {
 	const hours, perHour = 144, 60

@@ -145,6 +145,13 @@ func (e *energyPage) addShown(f *point.FieldSummaries, from int) (rows int) {
 
 func (e *energyPage) addSummaries(rows *Rows) error {
 	f, span := &rows.Fields[0], e.req.survey.span
+	if lone := &f.Lone; len(lone.Times) > 0 {
+		if e.cutsBuckets && slices.ContainsFunc(rows.Times, span.Contains) {
+			return errCutBuckets(e.bucket)
+		}
+		e.addPoints(lone.Times, column.Scaled{Integers: lone.Integers, Scale: lone.Scale})
+		return nil
+	}
 	hasFlow := func(i int) bool { return i < len(f.Flows) && f.Flows[i].Known > 0 }
 	for i := 0; i < len(rows.Times); i++ {
 		inRange := span.Contains(rows.Times[i])

@@ -100,9 +100,7 @@ func (r *Rows) view(src *Rows, from, to int) *Rows {
 	if !src.Raw() {
 		r.Counts, r.Fields = src.Counts[from:to], column.Resized(r.Fields, len(src.Fields))
 		for f := range src.Fields {
-			d, s := &r.Fields[f], &src.Fields[f]
-			d.Counts, d.Min, d.Max, d.Sum = s.Counts[from:to], s.Min[from:to], s.Max[from:to], s.Sum[from:to]
-			d.Flows = s.Flows[min(from, len(s.Flows)):min(to, len(s.Flows))]
+			r.Fields[f] = src.Fields[f].Slice(from, to)
 		}
 	}
 	return r

@@ -56,7 +56,7 @@ func (t *tiers) openCold(src Source, req *request, sel point.Selector, await fun
 	default:
 		// Steps of whole buckets add up the parts anyway.
 		if req.op.stepped() && req.steps.takeParts() {
-			cold.Parts, cold.Steps = true, req.steps.span
+			cold.Parts, cold.Lone, cold.Steps = true, true, req.steps.span
 		}
 		if stored := src.ColdSummaries(cold); sel.Parts {
 			t.cold.source = t.stampParts(t.summaries(block.WholeRests(stored)))

@@ -93,9 +93,7 @@ func (summariesShape) view(dst, src *point.Summaries, from, to int) {
 	dst.Meter, dst.Times, dst.Counts = src.Meter, src.Times[from:to], src.Counts[from:to]
 	dst.Fields = column.Resized(dst.Fields, len(src.Fields))
 	for i := range src.Fields {
-		d, f := &dst.Fields[i], &src.Fields[i]
-		d.Counts, d.Min, d.Max, d.Sum = f.Counts[from:to], f.Min[from:to], f.Max[from:to], f.Sum[from:to]
-		d.Flows = f.Flows[min(from, len(f.Flows)):min(to, len(f.Flows))]
+		dst.Fields[i] = src.Fields[i].Slice(from, to)
 	}
 }
 

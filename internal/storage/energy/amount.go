@@ -86,6 +86,9 @@ func (a Amount) share(part, whole int64) Amount {
 // Value returns the amount, which is exact if a decimal Value can be.
 func (a Amount) Value() point.Value {
 	mantissa, scale := a.units, point.MaxScale
+	for ; scale >= 3 && mantissa%1000 == 0; scale -= 3 {
+		mantissa /= 1000
+	}
 	for ; scale > 0 && mantissa%10 == 0; scale-- {
 		mantissa /= 10
 	}

@@ -3,7 +3,7 @@ package energy
 import (
 	"cmp"
 	"math"
-	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -299,7 +299,7 @@ func (n *chain) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
 	n.facts = r.Facts
 	// Any break within a day of the hours in which the range's steps end could mark them.
 	lastEnd := of.To
-	if i := slices.IndexFunc(links, func(l Link) bool { return l.Time >= of.To }); i > 0 {
+	if i := sort.Search(len(links), func(i int) bool { return links[i].Time >= of.To }); 0 < i && i < len(links) {
 		lastEnd = links[i].Time
 	}
 	steps, sides := int64(Guard), point.Span{From: earlier(hourOf(of.From), longestSpell+1), To: later(hourOf(lastEnd), longestSpell+hour)}

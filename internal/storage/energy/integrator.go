@@ -101,9 +101,7 @@ type Remainder struct {
 func (r *Remainder) IsEmpty() bool { return len(r.Runs)+len(r.Links) == 0 }
 
 // HasBreak reports whether a total has one, once Lacks has been asked.
-func (r *Remainder) HasBreak() bool {
-	return len(r.Links) > 1 && slices.ContainsFunc(r.Links[1:], func(l Link) bool { return l.Verdict != Sound })
-}
+func (r *Remainder) HasBreak() bool { return hasBreak(r.Links) }
 
 // Bytes returns about how much memory it takes.
 func (r *Remainder) Bytes() int {

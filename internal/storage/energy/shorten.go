@@ -11,10 +11,50 @@ import (
 
 // shorten leaves the run with as few Links as give the same energy, whatever comes before and after it.
 func (n *chain) shorten() {
-	n.refine()
-	if !n.terms.OnlyBreaks && n.bookMiddle() {
+	switch run := n.rest.Links[n.run:]; {
+	case n.terms.OnlyBreaks:
 		n.refine()
+	case !hasBreak(run):
+		// The first booking spares most Links their division by the hour.
+		n.bookSoundMiddle()
+		n.refine()
+		n.bookSoundMiddle()
+	default:
+		if n.refine(); n.bookMiddle() {
+			n.refine()
+		}
 	}
+}
+
+// hasBreak reports whether any step between some Links is not known to be sound.
+func hasBreak(links []Link) bool {
+	for i := 1; i < len(links); i++ {
+		if links[i].Verdict != Sound {
+			return true
+		}
+	}
+	return false
+}
+
+// bookSoundMiddle is bookMiddle for a run with no break. One outside it reaches no further than the guard and a day.
+func (n *chain) bookSoundMiddle() {
+	run := n.rest.Links[n.run:]
+	if from, to := middleOf(run, Guard+2, Margin); from+1 < to {
+		for i := from; i < to; i++ {
+			n.book(&run[i-1], &run[i])
+		}
+		n.joinBooked(n.run+from, n.run+to)
+	}
+}
+
+// joinBooked puts one Link in the place of some that have been counted.
+func (n *chain) joinBooked(from, to int) {
+	last := &n.rest.Links[to-1]
+	all := Link{Reading: last.Reading, StillSince: last.StillSince, Verdict: Sound, Guessed: last.Guessed, Booked: true}
+	for i := from; i < to; i++ {
+		all.Steps += n.rest.Links[i].Steps
+	}
+	n.rest.Links = slices.Replace(n.rest.Links, from, to, all)
 }
 
 // refine splits the run's Links by the hour and near its breaks, as far as their readings have been kept. It joins those of an hour that
@@ -99,7 +139,7 @@ func (n *chain) partOf(l *Link, from, to int64) Link {
 // One Link then stands for those that in turn bear on no others.
 func (n *chain) bookMiddle() bool {
 	run := n.rest.Links[n.run:]
-	from, to := middleOf(run)
+	from, to := middleOf(run, contextSteps, contextTime)
 	if from >= to {
 		return false
 	}
@@ -110,24 +150,19 @@ func (n *chain) bookMiddle() bool {
 		n.book(&judged[i-1], &judged[i])
 		run[i].Booked = true
 	}
-	if first, end := middleOf(run[from:to]); first < end {
-		inner := run[from+first : from+end]
-		all := Link{Reading: inner[len(inner)-1].Reading, StillSince: inner[len(inner)-1].StillSince, Verdict: Sound, Booked: true}
-		for i := range inner {
-			all.Steps += inner[i].Steps
-		}
-		n.rest.Links = slices.Replace(n.rest.Links, n.run+from+first, n.run+from+end, all)
+	if first, end := middleOf(run[from:to], contextSteps, contextTime); first < end {
+		n.joinBooked(n.run+from+first, n.run+from+end)
 	}
 	return true
 }
 
-// middleOf returns the range of those of some Links that have a whole context on both sides among them.
-func middleOf(links []Link) (from, to int) {
+// middleOf returns the range of those of some Links that have so many steps, and so much time, on both sides among them.
+func middleOf(links []Link, leastSteps, leastTime int64) (from, to int) {
 	from, to = 1, len(links)
-	for steps := int64(0); from < to && (steps < contextSteps || links[from-1].Time-links[0].Time < contextTime); from++ {
+	for steps := int64(0); from < to && (steps < leastSteps || links[from-1].Time-links[0].Time < leastTime); from++ {
 		steps += links[from].Steps
 	}
-	for steps := int64(0); from < to && (steps < contextSteps || links[len(links)-1].Time-links[to-1].Time < contextTime); to-- {
+	for steps := int64(0); from < to && (steps < leastSteps || links[len(links)-1].Time-links[to-1].Time < leastTime); to-- {
 		steps += links[to-1].Steps
 	}
 	return from, to

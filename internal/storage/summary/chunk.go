@@ -220,7 +220,7 @@ func (c *codec) decode(chunk []byte, sel *point.Selector) (*table, error) {
 		}
 		f := t.field(field)
 		f.scale = scale
-		if !c.readFigures(t, f, stored) || sel.Flows && flowing.Has(field) && !c.readFlows(t, f, flows) {
+		if !c.readFigures(t, f, stored) || sel.Flows && flowing.Has(field) && !c.readFlows(t, f, flows, sel.Lone) {
 			return nil, column.ErrMalformed
 		}
 	}

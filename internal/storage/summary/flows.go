@@ -70,8 +70,8 @@ func (c *codec) walkFlows(t *table, f *figures, coder flowCoder) {
 		coder.values(rows, func(row int) *point.Value { return &f.flows[row].Last().Value }, readingGuesses[:2], f.scale)
 	}
 	for half := range c.eachHalf {
-		for end := range len(point.Flow{}.Ends) - 1 {
-			rows := c.subset(1, half, func(row int) bool { return f.flows[row].Known > end+1 })
+		for end, rows := 0, half; end < len(point.Flow{}.Ends)-1 && len(rows) > 0; end++ {
+			rows = c.subset(1, rows, func(row int) bool { return f.flows[row].Known > end+1 })
 			coder.numbers(rows, func(row int) (*int64, int64) { return &f.flows[row].Ends[end].Time, bucketOf(row) })
 			coder.values(rows, func(row int) *point.Value { return &f.flows[row].Ends[end].Value }, readingGuesses, f.scale)
 		}
@@ -108,7 +108,7 @@ func (c *codec) walkSteps(f *figures, rows []int, coder flowCoder) {
 }
 
 // A flow's head has how many ends it has, and its quantity above these bits.
-const knownBits = 3
+const knownBits, knownMask = 3, 1<<3 - 1
 
 func (c *codec) writeFlows(t *table, f *figures) {
 	f.flows = padded(f.flows, len(t.times))
@@ -122,23 +122,64 @@ func (c *codec) writeFlows(t *table, f *figures) {
 	c.walkFlows(t, f, flowWriter{c, f})
 }
 
-func (c *codec) readFlows(t *table, f *figures, section []byte) bool {
-	f.flows = padded(f.flows[:0], len(t.times))
+// readFlows may give the figures the times of lone readings instead, if that is allowed.
+func (c *codec) readFlows(t *table, f *figures, section []byte, mayBeLone bool) bool {
 	c.lists.Open(section)
+	heads := c.scratch[1][:len(t.times)]
 	for rows := range c.eachHalf {
-		known := c.scratch[0][:len(rows)]
-		c.lists.ReadLevel(known)
-		for i, row := range rows {
-			ends, quantity := known[i]&(1<<knownBits-1), uint64(known[i])>>knownBits
-			if ends > int64(len(point.Flow{}.Ends)) || quantity > uint64(point.Counter) {
-				return false
-			}
-			f.flows[row].Known, f.flows[row].Quantity = int(ends), point.Quantity(quantity)
+		list := c.room(0, heads, rows)
+		c.lists.ReadLevel(list)
+		scatter(heads, list, rows)
+	}
+	if mayBeLone && f.scale >= 0 && areLone(heads, f.counts) {
+		return c.readLone(t, f)
+	}
+	f.flows = padded(f.flows[:0], len(t.times))
+	for row, head := range heads {
+		ends, quantity := head&knownMask, uint64(head)>>knownBits
+		if ends > int64(len(point.Flow{}.Ends)) || quantity > uint64(point.Counter) {
+			return false
 		}
+		f.flows[row].Known, f.flows[row].Quantity = int(ends), point.Quantity(quantity)
 	}
 	reader := flowReader{codec: c, figures: f}
 	c.walkFlows(t, f, &reader)
 	return c.lists.Close() == nil && !reader.bad
+}
+
+// areLone reports whether each row has one reading, and a flow that shows it.
+func areLone(heads, counts []int64) bool {
+	for row, head := range heads {
+		if head&knownMask != 1 || counts[row] != 1 {
+			return false
+		}
+	}
+	return true
+}
+
+// readLone reads the lists that walkFlows gives such rows, and keeps only their times. Each value is its row's least.
+func (c *codec) readLone(t *table, f *figures) bool {
+	skipValues := func(rows []int) {
+		if list := c.scratch[0][:len(rows)]; c.lists.ReadNumber() == 0 {
+			c.lists.ReadValues(valuesOf(list))
+		} else {
+			c.lists.ReadLevel(list)
+		}
+	}
+	f.lone = column.Resized(f.lone, len(t.times))
+	for rows := range c.eachHalf {
+		offsets := c.scratch[0][:len(rows)]
+		c.lists.ReadLevel(offsets)
+		for i, row := range rows {
+			f.lone[row] = point.AlignDown(t.times[row], millisecond) + offsets[i]
+		}
+		skipValues(rows)
+	}
+	for rows := range c.eachHalf {
+		skipValues(rows) // the gains
+		skipValues(rows) // the losses
+	}
+	return c.lists.Close() == nil
 }
 
 type flowWriter struct {

@@ -42,6 +42,7 @@ type figures struct {
 	totals  []block.Total // in place of the counts and columns, if the scale is asTotals
 	flows   []point.Flow  // of the first rows; the others have none
 	marks   []uint32      // likewise; as in stamps, of a row's points that have the field, if others lack it
+	lone    []int64       // the time of each row's only reading, if a scan has decoded those in the place of the flows
 }
 
 func valuesOf(list []int64) []point.Value { return (&column.Scaled{Integers: list}).Values() }
@@ -69,7 +70,7 @@ func (t *table) field(field int) *figures {
 	f := &t.fields[field]
 	if !t.has.Has(field) {
 		t.has, f.scale, f.totals, f.flows = t.has.With(field), 0, f.totals[:0], f.flows[:0]
-		f.marks = f.marks[:0]
+		f.marks, f.lone = f.marks[:0], f.lone[:0]
 		f.resize(0)
 	}
 	return f
@@ -192,7 +193,7 @@ func (t *table) keep(from, to int) {
 	for field := range t.has.All() {
 		f := &t.fields[field]
 		f.counts, f.totals, f.flows = kept(f.counts, from, to), kept(f.totals, from, to), kept(f.flows, from, to)
-		f.marks = kept(f.marks, from, to)
+		f.marks, f.lone = kept(f.marks, from, to), kept(f.lone, from, to)
 		for i := range f.columns {
 			f.columns[i] = kept(f.columns[i], from, to)
 		}
@@ -264,10 +265,16 @@ func (t *table) show(s *point.Summaries, fields int) {
 			continue
 		}
 		f := &t.fields[field]
+		shown := point.FieldSummaries{Counts: f.counts, Min: valuesOf(f.columns[least]), Max: valuesOf(f.columns[greatest]), Sum: valuesOf(f.columns[sum])}
+		if len(f.lone) > 0 {
+			shown.Lone = point.LoneReadings{Times: f.lone, Integers: f.columns[least], Scale: f.scale}
+			s.Fields[field] = shown
+			continue
+		}
 		if f.toValues(); len(f.flows) > 0 {
 			f.flows = padded(f.flows, rows)
+			shown.Flows = f.flows
 		}
-		shown := point.FieldSummaries{Counts: f.counts, Min: valuesOf(f.columns[least]), Max: valuesOf(f.columns[greatest]), Sum: valuesOf(f.columns[sum]), Flows: f.flows}
 		for row, count := range f.counts {
 			if count == 0 {
 				shown.Min[row], shown.Max[row], shown.Sum[row] = point.Missing, point.Missing, point.Missing
