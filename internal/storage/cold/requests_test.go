@@ -45,10 +45,12 @@ func TestOneMetersReadsWaitForNoConnectionBehindThoseOfLists(t *testing.T) {
 	const roundTrip, windows = 50 * time.Millisecond, 12
 	synctest.Test(t, func(t *testing.T) {
 		tier, client := NewTier(unpooled{}, nil, 1<<20), make(chan struct{}, connections)
+		var requests atomic.Int64
 		start := func(reads int) (wait func() error) {
 			return tier.readAheadOf(point.Selector{}).Start(reads, 0, func(int) error {
 				client <- struct{}{}
-				time.Sleep(roundTrip)
+				// If answers came at the same instant, the order of their goroutines would decide who gets the connections.
+				time.Sleep(roundTrip + time.Duration(requests.Add(1)))
 				<-client
 				return nil
 			})
