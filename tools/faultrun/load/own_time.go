@@ -10,32 +10,34 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A flood fills the load's own cores, so a request can wait to be sent and an answer can lie unread. A stopwatch finds those two
-// parts of a call, which are not the router's time. What it cannot tell counts against the router, and so does connecting.
+// A flood fills the load's own cores, so a request can wait to be sent and an answer can lie unread. A stopwatch asks the kernel for
+// those two parts of a call, which are not the router's time. What the kernel cannot tell counts against the router.
 type stopwatch struct {
-	mu              sync.Mutex
-	conn            net.Conn
-	start, dialed   time.Time
-	dialing, unsent time.Duration
+	mu     sync.Mutex
+	conn   net.Conn
+	resent uint32 // by the connection before this call
+	unsent time.Duration
 }
 
 func startStopwatch() (*stopwatch, context.Context) {
-	s := &stopwatch{start: time.Now()}
-	note := func(event func()) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		event()
-	}
+	s, start := new(stopwatch), time.Now()
 	return s, httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{
-		ConnectStart: func(_, _ string) { note(func() { s.dialed = time.Now() }) },
-		ConnectDone:  func(_, _ string, _ error) { note(func() { s.dialing += time.Since(s.dialed) }) },
-		GotConn:      func(got httptrace.GotConnInfo) { note(func() { s.conn = got.Conn }) },
-		WroteRequest: func(wrote httptrace.WroteRequestInfo) {
-			note(func() {
-				if wrote.Err == nil && s.unsent == 0 {
-					s.unsent = time.Since(s.start)
-				}
-			})
+		GotConn: func(got httptrace.GotConnInfo) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.conn, s.resent = got.Conn, 0
+			if info := tcpInfo(s.conn); info != nil && got.Reused {
+				s.resent = info.Total_retrans
+			}
+		},
+		GotFirstResponseByte: func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			elapsed, info := time.Since(start), tcpInfo(s.conn)
+			// A router whose queue of connections is full makes the kernel send again, and that delay is the router's.
+			if info != nil && info.Total_retrans == s.resent {
+				s.unsent = max(0, elapsed-time.Duration(info.Last_data_sent)*time.Millisecond)
+			}
 		},
 	})
 }
@@ -44,23 +46,29 @@ func startStopwatch() (*stopwatch, context.Context) {
 func (s *stopwatch) own() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return max(0, s.unsent-s.dialing) + sinceLastData(s.conn)
+	return s.unsent + sinceLastData(s.conn)
 }
 
-// sinceLastData asks the kernel how long ago the connection last received anything. It returns 0 for one that is closed.
-func sinceLastData(conn net.Conn) (since time.Duration) {
+// sinceLastData returns how long ago the connection last received anything, or 0 if it is closed.
+func sinceLastData(conn net.Conn) time.Duration {
+	if info := tcpInfo(conn); info != nil {
+		return time.Duration(info.Last_data_recv) * time.Millisecond
+	}
+	return 0
+}
+
+// tcpInfo returns nil for a connection that is closed.
+func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
-		return 0
+		return nil
 	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return 0
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // It fails only if the connection is closed.
+			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = got
+			}
+		})
 	}
-	_ = raw.Control(func(fd uintptr) { // It fails only if the connection is closed.
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			since = time.Duration(info.Last_data_recv) * time.Millisecond
-		}
-	})
-	return since
+	return info
 }

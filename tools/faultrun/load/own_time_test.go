@@ -12,6 +12,7 @@ const delay = 300 * time.Millisecond
 
 func TestARoutersDelayIsNeverTakenForTheLoadsOwn(t *testing.T) {
 	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(delay)
 		_, _ = w.Write([]byte("{"))
 		w.(http.Flusher).Flush()
 		time.Sleep(delay)
@@ -20,7 +21,7 @@ func TestARoutersDelayIsNeverTakenForTheLoadsOwn(t *testing.T) {
 	defer router.Close()
 	for range 2 { // The second call reuses the connection.
 		call, err := callWith(router.Client(), router.URL, "/", "a line", new(struct{}))
-		if waited := time.Duration(call.End - call.Start - call.Own); err != nil || waited < delay*9/10 {
+		if waited := time.Duration(call.End - call.Start - call.Own); err != nil || waited < 2*delay*9/10 {
 			t.Errorf("the router is charged %v: %v", waited, err)
 		}
 	}
