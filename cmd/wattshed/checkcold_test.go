@@ -59,7 +59,7 @@ func TestCheckColdGoesByTheSiteThatIsChosen(t *testing.T) {
 		m.Lineage, m.Receipt.Site = []catalog.Era{{Writer: site + 1, First: 1, Last: 2}}, site
 		localtest.Must(t, os.WriteFile(filepath.Join(folder, fmt.Sprintf("manifest-%012d-%016x-1", m.Revision, site+1)), m.Encode(), 0o600))
 	}
-	store, err := coldstore.Open(coldstore.Config{Dir: dir, Log: slog.Default()})
+	store, err := coldstore.Open(t.Context(), coldstore.Config{Dir: dir, Log: slog.Default()})
 	localtest.Must(t, err)
 	server := httptest.NewServer(store)
 	t.Cleanup(func() { server.Close(); store.Close() })

@@ -20,8 +20,14 @@ func newColdStoreCommand() *cobra.Command {
 	options := addProcessFlags(cmd)
 	cmd.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` to serve on (required)")
 	cmd.Flags().DurationVar(&config.Delay, "delay", 0, "wait this long before each request, to stand in for a distant service")
+	cmd.Flags().BoolVar(&config.IsPart, "part", false, "keep a share of the data of another cold store, which lists this one in --parts")
+	cmd.Flags().StringSliceVar(&config.Parts, "parts", nil, "spread the data over the processes with --part at these `HOST:PORT,...`; their number and order are fixed at the first start")
+	cmd.MarkFlagsMutuallyExclusive("part", "parts")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config.Options, err = options()
+		for _, address := range config.Parts {
+			err = cmp.Or(err, checkAddress("parts", address))
+		}
 		if err = cmp.Or(err, checkAddress("listen", config.Listen)); err != nil {
 			return err
 		}

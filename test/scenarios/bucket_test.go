@@ -1,6 +1,7 @@
 package scenarios_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -63,7 +64,7 @@ func (s *switchedStore) emptyDir() string {
 }
 
 func (s *switchedStore) serve(dir string) {
-	store, err := coldstore.Open(coldstore.Config{Dir: dir, Log: slog.New(slog.DiscardHandler)})
+	store, err := coldstore.Open(context.Background(), coldstore.Config{Dir: dir, Log: slog.New(slog.DiscardHandler)})
 	localtest.Must(s, err)
 	s.Cleanup(func() { store.Close() })
 	s.dir = dir

@@ -44,7 +44,7 @@ func forge(ctx context.Context, o options) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	objects, err := coldstore.Open(coldstore.Config{Dir: dir, Log: slog.New(slog.DiscardHandler)})
+	objects, err := coldstore.Open(context.Background(), coldstore.Config{Dir: dir, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func TestSlowDownIsWaitedOut(t *testing.T) {
 }
 
 func TestACompanysAuthorityIsTrustedThroughTheBundle(t *testing.T) {
-	store, err := coldstore.Open(coldstore.Config{Dir: t.TempDir(), Key: testKey, Log: slog.Default()})
+	store, err := coldstore.Open(t.Context(), coldstore.Config{Dir: t.TempDir(), Key: testKey, Log: slog.Default()})
 	must(t, err)
 	server := httptest.NewTLSServer(store)
 	t.Cleanup(func() { server.Close(); store.Close() })

@@ -42,7 +42,7 @@ func openS3(t testing.TB, address string) *bucket.S3 {
 
 // coldStoreBehind serves a cold store through a handler that may interfere with its requests.
 func coldStoreBehind(t testing.TB, front func(store http.Handler, w http.ResponseWriter, r *http.Request)) bucket.Bucket {
-	store, err := coldstore.Open(coldstore.Config{Dir: t.TempDir(), Key: testKey, Log: slog.Default()})
+	store, err := coldstore.Open(t.Context(), coldstore.Config{Dir: t.TempDir(), Key: testKey, Log: slog.Default()})
 	must(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { front(store, w, r) }))
 	t.Cleanup(func() { server.Close(); store.Close() })

@@ -93,7 +93,8 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 		return nil, err
 	}
 	s := &S3{bucket: name, folder: folder, patience: callTimeout}
-	transport := withRequired{withExpiry{withTracking{vetted{newTransport(roots), vet}}, &s.expiry}, &s.honoursRequired}
+	spread := &withParts{RoundTripper: vetted{newTransport(roots), vet}, bucket: name}
+	transport := withRequired{withExpiry{withTracking{spread}, &s.expiry}, &s.honoursRequired}
 	s.core, err = minio.NewCore(u.Host, &minio.Options{
 		Creds:      keyChain(),
 		Secure:     u.Scheme == "https",

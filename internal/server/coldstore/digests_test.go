@@ -27,7 +27,7 @@ func TestAnUploadIsCheckedByEitherDigest(t *testing.T) {
 		"with another body": {key, func(r *http.Request) { r.Body = io.NopCloser(strings.NewReader("wrong")) }, false},
 		"with no SHA-256":   {coldstore.Key{}, func(r *http.Request) { r.Header.Del(bucket.SHA256Header) }, true},
 	} {
-		store, err := coldstore.Open(coldstore.Config{Dir: t.TempDir(), Key: c.key, Log: slog.New(slog.DiscardHandler)})
+		store, err := coldstore.Open(t.Context(), coldstore.Config{Dir: t.TempDir(), Key: c.key, Log: slog.New(slog.DiscardHandler)})
 		localtest.Must(t, err)
 		sawSHA256 := make(chan bool, 8)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

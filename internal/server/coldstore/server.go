@@ -5,6 +5,7 @@ package coldstore
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
@@ -45,6 +46,13 @@ type Config struct {
 	Log   *slog.Logger
 	// Admitted, if set, hears of each request that the Key lets in.
 	Admitted func(*http.Request)
+
+	// IsPart makes this a part of another cold store.
+	IsPart bool
+	// Parts are the addresses of this one's parts, which it calls by PartsScheme and PartsTransport.
+	Parts          []string
+	PartsScheme    string
+	PartsTransport http.RoundTripper
 }
 
 // Server is an http.Handler for paths of the form /BUCKET and /BUCKET/KEY.
@@ -53,15 +61,21 @@ type Server struct {
 	dir          *directory
 	uploads      uploadPlaces
 	stallTimeout time.Duration // the constant, which tests lower
+	partID       string        // "" unless this is a part
+	parts        bucket.Parts
 }
 
-// Open prepares to serve the directory.
-func Open(config Config) (*Server, error) {
+// Open prepares to serve the directory. At the first start with Parts, it waits for them until the context ends.
+func Open(ctx context.Context, config Config) (*Server, error) {
 	dir, err := openDirectory(config.Dir)
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, dir: dir, uploads: newUploadPlaces(), stallTimeout: stallTimeout}, nil
+	s := &Server{config: config, dir: dir, uploads: newUploadPlaces(), stallTimeout: stallTimeout}
+	if err := s.settleLayout(ctx); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
 }
 
 // Close releases the directory.
@@ -74,6 +88,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(bucket.TimeHeader, strconv.FormatInt(time.Now().Unix(), 10))
 	if bucket.HasQuickSHA256() {
 		w.Header().Set(bucket.PrefersSHA256Header, "1")
+	}
+	if s.partID != "" {
+		w.Header().Set(bucket.PartHeader, s.partID)
+	}
+	if s.parts != nil {
+		w.Header().Set(bucket.PartsHeader, s.parts.String())
 	}
 	err := s.serve(w, r)
 	if err == nil {
@@ -88,6 +108,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
+	if r.Header.Get(bucket.PartHeader) != s.partID {
+		return errOtherPart
+	}
 	if s.config.Key != (Key{}) {
 		if err := s.config.Key.verify(r, time.Now()); err != nil {
 			return err
@@ -104,7 +127,11 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	if key == "" && r.Method == http.MethodPut && r.URL.RawQuery == "" {
 		return s.dir.createBucket(bucket)
 	}
-	if err := s.dir.checkBucket(bucket); err != nil {
+	err := s.dir.checkBucket(bucket)
+	if errors.Is(err, errNoSuchBucket) && s.partID != "" { // Only the cold store itself is asked to create one.
+		err = s.dir.createBucket(bucket)
+	}
+	if err != nil {
 		return err
 	}
 	switch {
@@ -113,7 +140,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	case r.Method == http.MethodHead:
 		return nil
 	case r.Method == http.MethodGet && r.URL.Query().Get("list-type") == "2":
-		return s.list(w, r.URL.Query(), bucket)
+		return s.list(w, r, bucket)
 	}
 	return errUnsupported
 }
@@ -134,26 +161,30 @@ func validKey(key string) bool {
 }
 
 func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key string) error {
-	name := bucket + "/" + key
+	changes := r.Method == http.MethodPut || r.Method == http.MethodDelete
 	switch {
 	case !validKey(key):
 		return errKey
 	case r.URL.RawQuery != "":
 		// A query asks for something other than the object, such as one part of an upload.
 		return errUnsupported
-	case r.Method == http.MethodGet || r.Method == http.MethodHead:
-		return s.get(w, r, name)
 	case r.Method == http.MethodPut && hasExpired(r):
 		return errExpired
-	case r.Method == http.MethodPut:
+	case changes:
 		if err := s.checkRequired(w, r, bucket); err != nil {
 			return err
 		}
+	}
+	if part, found := s.parts.Holder(key); found {
+		return s.passOn(w, r, part)
+	}
+	name := bucket + "/" + key
+	switch r.Method {
+	case http.MethodGet, http.MethodHead:
+		return s.get(w, r, name)
+	case http.MethodPut:
 		return s.put(w, r, name)
-	case r.Method == http.MethodDelete:
-		if err := s.checkRequired(w, r, bucket); err != nil {
-			return err
-		}
+	case http.MethodDelete:
 		if err := s.dir.remove(name); err != nil {
 			return err
 		}
@@ -177,6 +208,9 @@ func (s *Server) checkRequired(w http.ResponseWriter, r *http.Request, bucketNam
 		return err
 	}
 	w.Header().Set(bucket.RequiredHeader, url.QueryEscape(key))
+	if _, found := s.parts.Holder(key); found {
+		return errUnsupported
+	}
 	file, _, err := s.dir.open(bucketName + "/" + key)
 	if errors.Is(err, errNoSuchKey) {
 		return errNoRequired
@@ -256,7 +290,8 @@ func (c *checkedBody) Read(p []byte) (int, error) {
 }
 
 // list answers with one page. The continuation token is the page's last key, escaped.
-func (s *Server) list(w http.ResponseWriter, query url.Values, bucket string) error {
+func (s *Server) list(w http.ResponseWriter, r *http.Request, bucket string) error {
+	query := r.URL.Query()
 	size, err := strconv.Atoi(cmp.Or(query.Get("max-keys"), strconv.Itoa(maxPageKeys)))
 	if err != nil || size < 1 {
 		return errMaxKeys
@@ -270,12 +305,19 @@ func (s *Server) list(w http.ResponseWriter, query url.Values, bucket string) er
 	}
 	size = min(size, maxPageKeys)
 	page := listing{bucket: bucket, prefix: query.Get("prefix"), after: cmp.Or(resume, query.Get("start-after")), limit: size + 1}
-	page.continued = resume != ""
+	// With parts, the last page may have ended elsewhere than this process's own, and what is cached may then be an older listing's.
+	page.continued = resume != "" && s.parts == nil && s.partID == ""
 	if err := s.dir.walk(&page, ""); err != nil {
 		return err
 	}
-	result := listResult{Name: bucket, EncodingType: "url", KeyCount: min(size, len(page.objects)), IsTruncated: len(page.objects) > size}
-	result.Contents = page.objects[:result.KeyCount]
+	objects, more, err := s.listParts(r, page.prefix)
+	if err != nil {
+		return err
+	}
+	objects = append(objects, page.objects...)
+	slices.SortFunc(objects, func(a, b listedObject) int { return strings.Compare(a.Key, b.Key) })
+	result := listResult{Name: bucket, EncodingType: "url", KeyCount: min(size, len(objects)), IsTruncated: more || len(objects) > size}
+	result.Contents = objects[:result.KeyCount]
 	for i := range result.Contents {
 		result.Contents[i].Key = url.QueryEscape(result.Contents[i].Key)
 	}

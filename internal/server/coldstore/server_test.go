@@ -25,7 +25,7 @@ import (
 
 func openServer(t *testing.T, dir string, key Key) *Server {
 	t.Helper()
-	server, err := Open(Config{Dir: dir, Key: key, Log: slog.New(slog.DiscardHandler)})
+	server, err := Open(t.Context(), Config{Dir: dir, Key: key, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}

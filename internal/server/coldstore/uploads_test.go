@@ -21,7 +21,7 @@ import (
 
 // serveBucket returns a cold store whose bucket has the object "small", and a function that gives a new client of it.
 func serveBucket(t testing.TB) (*httptest.Server, func() *bucket.S3) {
-	store, err := coldstore.Open(coldstore.Config{Dir: t.TempDir(), Log: slog.Default()})
+	store, err := coldstore.Open(t.Context(), coldstore.Config{Dir: t.TempDir(), Log: slog.Default()})
 	localtest.Must(t, err)
 	server := httptest.NewServer(store)
 	t.Cleanup(func() { server.Close(); store.Close() })

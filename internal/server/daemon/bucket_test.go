@@ -17,7 +17,7 @@ import (
 
 func TestAKeyThatLacksARightFailsInitAndThenHealth(t *testing.T) {
 	t.Parallel()
-	store, err := coldstore.Open(coldstore.Config{Dir: t.TempDir(), Log: slog.Default()})
+	store, err := coldstore.Open(t.Context(), coldstore.Config{Dir: t.TempDir(), Log: slog.Default()})
 	must(t, err)
 	var denied atomic.Value
 	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

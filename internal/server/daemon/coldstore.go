@@ -2,12 +2,14 @@ package daemon
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/http"
 	"os"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/coldstore"
@@ -22,6 +24,9 @@ type ColdStoreConfig struct {
 	Options
 	Listen string
 	Delay  time.Duration
+	// IsPart and Parts are as in coldstore.Config.
+	IsPart bool
+	Parts  []string
 }
 
 // RunColdStore serves a folder as object storage until the context ends.
@@ -45,7 +50,11 @@ func RunColdStore(ctx context.Context, config ColdStoreConfig) error {
 		}
 		go p.followCredentials(ctx, fits)
 	}
-	store, err := coldstore.Open(coldstore.Config{Dir: config.Dir, Key: key, Delay: config.Delay, Log: config.Log, Admitted: front.Trust})
+	scheme, transport := p.wayToParts()
+	store, err := coldstore.Open(ctx, coldstore.Config{
+		Dir: config.Dir, Key: key, Delay: config.Delay, Log: config.Log, Admitted: front.Trust,
+		IsPart: config.IsPart, Parts: config.Parts, PartsScheme: scheme, PartsTransport: transport,
+	})
 	if err != nil {
 		return err
 	}
@@ -62,6 +71,19 @@ func RunColdStore(ctx context.Context, config ColdStoreConfig) error {
 		return err
 	}
 	return p.serve(ctx, server, listener)
+}
+
+// wayToParts uses TLS if this process does, and then calls only hosts that may be a cold store.
+func (p *process) wayToParts() (scheme string, _ http.RoundTripper) {
+	if p.guard.Credentials == nil {
+		return "http", bucket.PartsTransport(nil, nil)
+	}
+	return "https", bucket.PartsTransport(p.guard.Credentials.Roots, func(certificate *x509.Certificate) error {
+		if !p.guard.Credentials.Vouches(certificate) {
+			return nil
+		}
+		return auth.Holder{Certificate: certificate}.Allows(auth.ColdStoreRole)
+	})
 }
 
 // coldPort accepts only as many connections as the cold store has open files for. Further callers

@@ -1,0 +1,123 @@
+package bucket
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync/atomic"
+)
+
+// One cold-store's link and disk would bound a large cluster. So it can keep the stripes of files, which are nearly all the bytes, on
+// further processes, its parts. It keeps all other objects itself, so that the records which must agree are on one disk.
+// It passes on any request for a stripe, and names its parts in each answer. This client then calls them directly.
+
+const (
+	// PartsHeader lists a cold-store's Parts.
+	PartsHeader = "X-Wattshed-Parts"
+	// PartHeader has a part's id: in a request the one that is meant, and in an answer the one that was reached.
+	PartHeader = "X-Wattshed-Part"
+)
+
+// A Part is a process that keeps a share of a cold-store's stripes.
+type Part struct {
+	Address string // HOST:PORT
+	// ID belongs to its folder, so that another folder at that address cannot pass for one whose objects are gone.
+	ID string
+}
+
+// Parts are in the order that decides which one has a key.
+type Parts []Part
+
+var stripeSuffix = regexp.MustCompile(`\.(sum|raw|block)\.\d{6}$`)
+
+// InRecords reports whether a key, or every key with a prefix, is among the cluster's own records. Those are never on a part.
+func InRecords(key string) bool { return strings.Contains("/"+key, "/wattshed-") }
+
+// Holder returns the part that has a key, unless the cold-store itself does.
+func (parts Parts) Holder(key string) (_ Part, found bool) {
+	if len(parts) == 0 || InRecords(key) || !stripeSuffix.MatchString(key) {
+		return Part{}, false
+	}
+	sum := sha256.Sum256([]byte(key))
+	return parts[binary.BigEndian.Uint64(sum[:])%uint64(len(parts))], true
+}
+
+// String returns the value of PartsHeader.
+func (parts Parts) String() string {
+	var words []string
+	for _, part := range parts {
+		words = append(words, part.ID+"@"+part.Address)
+	}
+	return strings.Join(words, " ")
+}
+
+func parseParts(header string) (parts Parts) {
+	for word := range strings.FieldsSeq(header) {
+		id, address, _ := strings.Cut(word, "@")
+		parts = append(parts, Part{Address: address, ID: id})
+	}
+	return parts
+}
+
+// Direct turns a request to this part. Its Host stays, since the signature covers that.
+func (p Part) Direct(r *http.Request) {
+	r.URL.Host = p.Address
+	r.Header.Set(PartHeader, p.ID)
+}
+
+// PartsTransport returns the transport with which a cold-store calls its parts. HTTPS trusts roots, and whom vet lets pass.
+func PartsTransport(roots *x509.CertPool, vet Vet) http.RoundTripper {
+	return vetted{newTransport(roots), vet}
+}
+
+// withParts sends a request for a stripe to the part that has it, once the cold-store has named its parts.
+type withParts struct {
+	http.RoundTripper
+	bucket string
+	named  atomic.Pointer[Parts]
+}
+
+func (w *withParts) RoundTrip(r *http.Request) (*http.Response, error) {
+	key, isObject := strings.CutPrefix(r.URL.Path, "/"+w.bucket+"/")
+	// Only the cold-store itself has the object that a request may require.
+	if parts := w.named.Load(); parts != nil && isObject && r.Header.Get(RequiredHeader) == "" {
+		if part, found := parts.Holder(key); found {
+			return w.callPart(r, part)
+		}
+	}
+	answer, err := w.RoundTripper.RoundTrip(r)
+	if err == nil {
+		w.named.Store(new(parseParts(answer.Header.Get(PartsHeader))))
+	}
+	return answer, err
+}
+
+// callPart forgets the parts if that one is not there. The next attempt then asks the cold-store, which may know a new address.
+func (w *withParts) callPart(r *http.Request, part Part) (*http.Response, error) {
+	direct := r.Clone(r.Context())
+	if direct.Host == "" {
+		direct.Host = r.URL.Host
+	}
+	part.Direct(direct)
+	answer, err := w.RoundTripper.RoundTrip(direct)
+	if err == nil {
+		answer, err = part.Vouch(answer)
+	}
+	if err != nil && r.Context().Err() == nil {
+		w.named.Store(nil)
+	}
+	return answer, err
+}
+
+// Vouch returns an answer only if this part gave it. Whatever else has its address could call its objects missing.
+func (p Part) Vouch(answer *http.Response) (*http.Response, error) {
+	if answer.Header.Get(PartHeader) == p.ID {
+		return answer, nil
+	}
+	answer.Body.Close()
+	return nil, fmt.Errorf("%s does not serve the cold store's part %s; start that part on its own folder", p.Address, p.ID)
+}
