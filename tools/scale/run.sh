@@ -4,7 +4,7 @@
 #   run.sh PLAN HOSTS SELF DIR LOGS
 #
 # PLAN is a file of settings, such as full.plan. HOSTS lists one host a line. In that order they become the control
-# members, stores, routers and load generators, and then the cold store; the zones are a, b and c in turn. A host that
+# members, stores, routers and load generators, and then the cold stores; the zones are a, b and c in turn. A host that
 # is listed several times plays several parts. DIR takes the data and must be empty, and LOGS takes the logs and reports.
 #
 # The hosts share no start time: each counts from the threshold of scheme 2. The script returns when this
@@ -22,7 +22,7 @@ mapfile -t hosts <"$2"
 # The settings that a plan may give.
 controls=0 # hosts for control alone; with none, the first three stores are its members
 stores=3 routers=1 generators=1
-cold_stores=0 # or 1
+cold_stores=0 # the first serves the cold URL, and any others are its parts
 latecomers=0  # so many of the stores start only when they are revived
 port=7000     # line n of HOSTS uses this plus 2n, and the next
 settings=()   # flags of `wattshed init`
@@ -149,8 +149,13 @@ start_node() {
 }
 
 start_cold_store() {
-  wattshed cold-store --dir "$dir/cold" --insecure --listen "$(http_address $cold_line)" >"$logs/cold.log" 2>&1 &
-  echo $! >"$dir/cold.pid"
+  local line=$1 name=cold$(($1 - cold_line)) layout=(--part) part
+  if ((line == cold_line)); then
+    layout=()
+    for ((part = 1; part < cold_stores; part++)); do layout+=(--parts "$(http_address $((cold_line + part)))"); done
+  fi
+  wattshed cold-store --dir "$dir/$name" --insecure --listen "$(http_address "$line")" "${layout[@]}" >"$logs/$name.log" 2>&1 &
+  echo $! >"$dir/$name.pid"
 }
 
 form() {
@@ -188,7 +193,7 @@ for line in "${!hosts[@]}"; do
     generate $((line - first_generator)) >"$logs/shard-$((line - first_generator)).log" 2>&1 &
     running+=($!)
   elif ((line < cold_line + cold_stores)); then
-    start_cold_store
+    start_cold_store "$line"
   fi
 done
 failed=0
