@@ -16,8 +16,9 @@ import (
 // which copies nothing. It has no record of its own: it is the groups that have current partitions. See journal/write-front.md.
 
 const (
-	// firstWidth is the front of a new cluster that has room for twice as much. On one-core machines it carries 40 million meters
-	// through a heatwave. A smaller cluster may well need all its stores, so it starts with all.
+	// firstWidth is the front of a new cluster that has room for it. On one-core machines it carries 40 million meters through a
+	// heatwave. A front that is too narrow shows it within seconds. One of all groups may never show that it is too wide, since the
+	// messages that it causes keep its stores busy.
 	firstWidth = 32
 	// One scheme replaces at most one group in replacedPart, since meters cost more on the first time that a group sees them.
 	replacedPart = 4
@@ -52,7 +53,7 @@ func worthNarrowing(to, from int) bool { return 3*to <= 2*from }
 
 // first returns the width of a new cluster's front, or 0 if it has all groups.
 func (b frontBounds) first() int {
-	if b.most < 2*firstWidth {
+	if b.most < firstWidth {
 		return 0
 	}
 	return max(firstWidth, b.least)

@@ -369,13 +369,13 @@ func TestTheFrontMovesEarlyOffDisksThatFill(t *testing.T) {
 	f.makesNoScheme(time.Minute)
 }
 
-func TestANewClusterOfAThousandStartsOnAFront(t *testing.T) {
-	for name, partitions := range map[string]int{"with a sample": 2000, "with none": 1} {
+func TestANewLargeClusterStartsOnAFront(t *testing.T) {
+	for name, c := range map[string]struct{ stores, partitions int }{"with a sample": {1000, 2000}, "with none": {1000, 1}, "with little room": {150, 2000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := largeWorld(t, 1000).addCollectors(400, true)
+			w := largeWorld(t, c.stores).addCollectors(400, true)
 			w.view.Format = cluster.FormatFront
-			w.form(partitions).run(12 * time.Second)
+			w.form(c.partitions).run(12 * time.Second)
 			leaders := map[string]int{}
 			for id := range w.view.Front() {
 				leaders[w.view.Node(w.view.Groups[id].Leader).Zone]++
