@@ -26,3 +26,53 @@ So there were two falls, and the store's return only happened to come with the s
 
 The client now takes its own lack of files for no answer either way, and closes its idle connections. A write that finds the groups full moves on after 3, 12 and 48 refusals, so 15 attempts reach 3 routers, where they reached 13.
 `client/routers_test.go` has a test of each.
+
+## The first fall: one leader with no heir
+
+Every request has points for every group, so the slowest leader sets the pace of all. From second 506 that was a store on a slow host. It had been 52% busy as a follower, and was full with one lead. Its writes waited 130 ms, which is where credit begins to hold senders back.
+
+Its group's other members could have led. One was 59% idle, but rested, and a resting member was roused only if it would have 30% left. The other showed no idle time, since going cold had begun a minute before, and takes all there is. Most leaders were like that: 1 to 5% idle, with 15 to 40% of the core in upkeep.
+An heir [needs idle time](spare-time.md), because upkeep must be done in the end. That is right for a leader that is merely short, and wrong for the one that all senders wait for.
+
+Repair added a little. Its three copies went to the first stores by name, one of which was full, while two in the same zone were 33 to 75% idle.
+
+| Change | Why |
+|---|---|
+| A full store whose writes wait over 100 ms is **starved**. It puts off its upkeep, for up to two minutes of arrears | Overdue upkeep weighs as much as live work. Late summaries harm no one for that long |
+| For a starved leader, a member counts its own upkeep as time that it could give. A resting one is roused if it would have 10% left | The heir can put that off in turn |
+| A store that gave way for lack of time, or is robbed, takes its lead back only if it has room or the leader is starved | It did so whenever the leader looked short for one tick |
+| A dead store's replicas go to the less busy of two equal stores | |
+
+The simulator shows the same fall with 12 stores, of which two cost 1.7 times as much, and 18 routers with patient senders. Each lead brings upkeep for a quarter of a core, and one store is away for 25 s. The least credit was divided by 60, to suit the weight of the points.
+These are the 99th percentiles of the waits over the 50 s from the kill, in seconds.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 11.5 | 0.42 | 0.58 | 0.46 | 48, at 69% of the rate | 2.8 |
+| All but putting off upkeep | 1.6 | 0.55 | 0.49 | 0.35 | 0.96 | 0.29 |
+| All but the heir's new count | 0.73 | 0.65 | 1.8 | 1.2 | 42, at 79% | 0.31 |
+| **The first three, in `12acbd65`** | 0.47 | 0.27 | 0.42 | 0.27 | 0.85 | 0.31 |
+
+So each is needed, and the waits still miss the gate of 0.25 s. The middle rows also have the changes below. What putting off costs is arrears: a store that stays starved passes the benchmark's limit of 30 s, where it used to refuse writes.
+
+## A stall of most stores
+
+[That test](../internal/sim/trial/stall_test.go) was another fault. When two zones stand still for 2 s, the third zone's leaders cannot commit. On the resumption they all saw waits of 2 s, and gave way to members whose last word was from before the stall. Probation then kept them idle beside stores with two leads.
+Control added to that. Among 60 routers one always has a second with no answer from a full store, so it took more leads from stores that "do not answer".
+
+A replica that still leads after a second without a majority, or without running, is now excused for 2 s. Control blames no store that is full, or has stood still, or whose peers have.
+
+| Seeds 1 to 6 of the census's stall | The 99th percentile of the next 14 s | Seeds that have not recovered by then |
+|---|---|--:|
+| Control's part alone, without the peers | 12, 6.3, 15, 6.9, 13, 8.5 | 4 |
+| **Both** | 2.2, 2.2, 4.1, 14, 1.8, 8.5 | 1 |
+
+In the seed that is left, one store stays full with repeated points, and the leads that it passes on fill the next.
+
+## What was not kept
+
+| Idea | Outcome |
+|---|---|
+| Upkeep's weight rises over five minutes, and not 20 s | Not built. It would also fall minutes behind heavy readers, on stores whose writes are well |
+| A robbed leader stays until its callers wait | On 180 stores, 365 of 382 leaders that gave way were robbed, most with a delay of under 25 ms in that tick. But in that run writes had a p99 of 45 ms on stores that lost under 10%, 128 ms at 30 to 40%, and 256 above. Built, it took over 10 s to notice stalls of 100 ms. So one handover is cheaper than the spell |
+| A lead counts as four followed groups, and not three | Not built. On separate machines a first lead cost 5 to 48% of a core, and hosts changed their speed within minutes, so no factor fits |
