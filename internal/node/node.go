@@ -106,7 +106,7 @@ func (n *Node) startReplicas() (err error) {
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: files, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
 		Scheduler: n.Agent.Scheduler, OpenMachine: n.openMachine, Applied: cfg.Applied, Mirror: n.mirror, NewestView: n.Agent.View,
-		ListMembers: n.listMembers,
+		ListMembers: n.listMembers, Deputy: n.Agent.Deputy, ControlAddrs: n.Agent.ControlAddrs,
 		ColdWitness: &witness.Cold{Runtime: cfg.Runtime, Node: cfg.Identity.Name, View: n.Agent.View, Site: n.Agent.Site, Open: cfg.OpenBucket},
 	})
 	if err != nil {

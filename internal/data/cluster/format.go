@@ -54,6 +54,8 @@ const (
 	FormatRelays Format = 5
 	// FormatHistory has the reasons of edits, and keeps the values that replaces change.
 	FormatHistory Format = 5
+	// FormatMarkBundles has deputies ask control for the marks of their sections.
+	FormatMarkBundles Format = 5
 	// FormatLoad has a leader's load in its answers to writes.
 	FormatLoad Format = 5
 )

@@ -54,6 +54,9 @@ type Config struct {
 	NewestView func() *cluster.View
 	// ListMembers asks other nodes which members a group has, for a lone voter that has started. It may take seconds.
 	ListMembers func(timeline.GroupID) Listing
+	// Deputy returns the address of the store that speaks to control for this node, or "". ControlAddrs returns those of control's members.
+	Deputy       func() string
+	ControlAddrs func() []string
 	// ColdWitness is used for the groups that have the cold store as a witness.
 	ColdWitness *witness.Cold
 	// Mirror, if set, returns a source outside the group for the files of a data replica's checkpoint with some state.
@@ -67,13 +70,14 @@ type Host struct {
 	Quarantine *quarantine.Keeper
 
 	sharer
-	wal        *wal.Log
-	outbox     outbox
-	marks      marks
-	fileServer *transfer.Server
-	uplink     *transfer.Uplink
-	link       linkMeter
-	folders    folderWatch
+	markBundles markBundles
+	wal         *wal.Log
+	outbox      outbox
+	marks       marks
+	fileServer  *transfer.Server
+	uplink      *transfer.Uplink
+	link        linkMeter
+	folders     folderWatch
 
 	view      atomic.Pointer[cluster.View]
 	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
@@ -140,6 +144,8 @@ func Open(cfg Config) (*Host, error) {
 	rpc.HandleJSON(h.Endpoint, rpc.KindHolding, h.serveHolding)
 	rpc.HandleJSON(h.Endpoint, rpc.KindState, h.serveState)
 	rpc.HandleJSON(h.Endpoint, rpc.KindMark, h.serveMark)
+	rpc.HandleJSON(h.Endpoint, rpc.KindMarks, h.serveMarks)
+	rpc.HandleJSON(h.Endpoint, rpc.KindPassMark, h.servePassMark)
 	rpc.HandleJSON(h.Endpoint, rpc.KindProof, h.serveProof)
 	rpc.HandleJSON(h.Endpoint, rpc.KindErrand, h.serveErrand)
 	rpc.HandleJSON(h.Endpoint, rpc.KindLineage, h.serveAccount)

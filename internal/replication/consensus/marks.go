@@ -11,7 +11,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
@@ -130,10 +129,12 @@ type markAnswer struct {
 	Before cluster.Mark `json:",omitzero"`
 }
 
-func (h *Host) serveMark(_ string, id uint64) (markAnswer, error) {
-	h.marks.mu.Lock()
-	defer h.marks.mu.Unlock()
-	return markAnswer{Mark: h.marks.seen[id], Before: h.marks.before[id]}, nil
+func (h *Host) serveMark(_ string, id uint64) (markAnswer, error) { return h.marks.answer(id), nil }
+
+func (m *marks) answer(id uint64) markAnswer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return markAnswer{Mark: m.seen[id], Before: m.before[id]}
 }
 
 // remembers reports whether the disk still holds all that it held when a peer recorded the mark seen.
@@ -234,8 +235,9 @@ func (h *Host) observers(view *cluster.View, control []string) []string {
 
 // askMark asks one observer until it answers or leaves the cluster's service.
 func (h *Host) askMark(addr string, id uint64) cluster.Mark {
-	for pause := markAskPause; ; sched.Sleep(h.Runtime, pause) {
-		seen, err := rpc.CallJSON[markAnswer](h.Endpoint, addr, rpc.KindMark, markAskTimeout, id)
+	for pause, first := markAskPause, true; ; sched.Sleep(h.Runtime, pause) {
+		seen, err := h.askObserver(addr, id, first)
+		first = false
 		// A fellow member's own log shows what this disk lacks, and salvage then mends that with no rebuilding.
 		if err == nil && h.Disk() != 0 && seen.Nonce == h.Mark().Nonce && !slices.Contains(h.observers(h.view.Load(), nil), addr) {
 			return seen.Before

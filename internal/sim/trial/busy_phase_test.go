@@ -150,7 +150,7 @@ func (p phase) String() string {
 var kindNames = map[rpc.Kind]string{
 	rpc.KindRaft: "raft", rpc.KindMark: "mark", rpc.KindFile: "file", rpc.KindWrite: "write", rpc.KindQuery: "query", rpc.KindView: "view",
 	rpc.KindFreshView: "fresh view", rpc.KindReport: "report", rpc.KindPledge: "pledge", rpc.KindPledges: "pledges", rpc.KindRelayed: "relay",
-	rpc.KindPassReport: "pass report", rpc.KindReports: "reports", rpc.KindProbe: "probe", rpc.KindDetour: "detour", rpc.KindWitness: "witness",
+	rpc.KindPassReport: "pass report", rpc.KindReports: "reports", rpc.KindPassMark: "pass mark", rpc.KindMarks: "marks", rpc.KindProbe: "probe", rpc.KindDetour: "detour", rpc.KindWitness: "witness",
 	rpc.KindPledgeDetour: "pledge detour", rpc.KindDeposit: "deposit", rpc.KindProof: "proof", rpc.KindLeader: "leader", rpc.KindConfirm: "confirm",
 }
 
