@@ -41,6 +41,9 @@ Its leader refused requests for a confirmed view until it was assured, and each 
 | 240 nodes, held and shared | 1,343 | 816 |
 | 240 nodes, and only through deputies | 1,124 | 568 |
 | 999 nodes, held and shared | 5,079 | 2,472 |
-| 999 nodes, and only through deputies | **4,140** | 1,077 |
+| 999 nodes, and only through deputies | 4,140 | 1,077 |
+| 999 nodes, with marks through deputies too | **2,639** | 1,035 |
 
-An earlier commit had 4,628 in the first second at 999 nodes, and the goal is 2,500. What is left is each node's mark, 1,915, and its first views, 1,512. The marks could be spread over two seconds, but an old disk would then run before control had been asked. That is not worth half a core for one second.
+An earlier commit had 4,628 in the first second at 999 nodes, and the goal is 2,500. Of the 4,140, each store's question for its mark made 1,915.
+Spreading those over two seconds would let an old disk run before control had been asked, or else delay every start. So a deputy now asks for its whole section, 50 ms after the first question. That leaves about 360.
+A deputy that is paused delays control's answer past the store's start, as a slow control does, and the disk is then exposed a second later.

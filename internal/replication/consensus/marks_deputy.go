@@ -40,8 +40,7 @@ type markBundles struct {
 
 // askObserver makes one attempt to learn what an observer has seen of a disk.
 func (h *Host) askObserver(addr string, id uint64, first bool) (markAnswer, error) {
-	view := h.view.Load()
-	if deputy := h.Deputy(); deputy != "" && view.Format >= cluster.FormatMarkBundles && !slices.Contains(h.observers(view, nil), addr) {
+	if deputy := h.deputyFor(addr); deputy != "" {
 		soon := sched.After(h.Runtime, markAskPause)
 		seen, err := rpc.CallJSON[markAnswer](h.Endpoint, deputy, rpc.KindPassMark, markAskTimeout, markQuestion{addr, id})
 		mayBeStarting := first && soon.Left() > 0
@@ -50,6 +49,15 @@ func (h *Host) askObserver(addr string, id uint64, first bool) (markAnswer, erro
 		}
 	}
 	return rpc.CallJSON[markAnswer](h.Endpoint, addr, rpc.KindMark, markAskTimeout, id)
+}
+
+// deputyFor returns the address of the deputy through which to ask an observer, or "". A peer is asked directly.
+func (h *Host) deputyFor(observer string) string {
+	view := h.view.Load()
+	if view.Format < cluster.FormatMarkBundles || slices.Contains(h.observers(view, nil), observer) {
+		return ""
+	}
+	return h.Deputy()
 }
 
 func (h *Host) servePassMark(_ string, q markQuestion) (markAnswer, error) {

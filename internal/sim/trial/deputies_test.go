@@ -217,3 +217,36 @@ func TestControlDoesNotTakeItsOwnPauseForTheSilenceOfOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestControlExposesAnOldDiskThroughADeputyOrWithoutOne(t *testing.T) {
+	for _, deputyLives := range []bool{true, false} {
+		simulate(t, func(s *site) {
+			s.grow(smallSize)
+			s.Sleep(3 * time.Second)
+			deputy, store := s.aSection()
+			restart := func(onDisk func()) {
+				store.keptDown++
+				store.process.Kill()
+				onDisk()
+				store.keptDown--
+				s.Sleep(8 * time.Second)
+			}
+			for _, h := range s.with(cluster.Store) { // so that only control sees the next boot
+				if h != store && h != deputy {
+					s.Cut(store.Addr, h.Addr)
+				}
+			}
+			var image sim.Image
+			restart(func() { image = store.machine.Disk.Copy() })
+			if !deputyLives {
+				deputy.keptDown++
+				deputy.process.Kill()
+			}
+			disk := store.node.Host.Disk()
+			restart(func() { store.machine.Disk.Restore(image) })
+			if now := store.node.Host.Disk(); disk == 0 || now == 0 || now == disk {
+				t.Errorf("with a deputy that lives: %v, the disk %x came back old as %x", deputyLives, disk, now)
+			}
+		})
+	}
+}

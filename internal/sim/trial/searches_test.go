@@ -35,7 +35,8 @@ func TestNoFaultFloodsANodeWithPackets(t *testing.T) {
 					for _, kind := range searchKinds {
 						searches += second.PacketsOf[kind]
 					}
-					if second.Packets > mostPackets || searches > mostSearches {
+					asksOfAll := h.Has(cluster.Control) && second.PacketsOf[rpc.KindMark] > len(b.hosts)/2
+					if second.Packets > mostPackets || asksOfAll || searches > mostSearches {
 						t.Errorf("in second %d of the %s, %s had %s", i, p.name, h.Name, describeTraffic(second, 1))
 					}
 				}
