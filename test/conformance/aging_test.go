@@ -68,7 +68,7 @@ func TestDataGoesColdAndExpiresOnTime(t *testing.T) {
 
 func TestKeepRawReturnsPointsFromTheColdTier(t *testing.T) {
 	s := newSite(t)
-	a := newAging(s, "--keep-raw "+s.coldStore())
+	a := newAging(s, "--keep-raw "+s.spreadColdStore())
 	a.reach(130)
 	a.replica().is(200, noRows)
 	a.readAll("meter=a").is(200, rawRows)

@@ -132,6 +132,16 @@ func (s *site) coldStore() string {
 	return "--cold-url http://" + cold.http + "/history"
 }
 
+// spreadColdStore is coldStore with two parts.
+func (s *site) spreadColdStore() string {
+	first, a, b := &node{site: s, http: s.address()}, s.address(), s.address()
+	s.start("cold-store --dir cold --listen %s --parts %s,%s", first.http, a, b)
+	s.start("cold-store --dir cold-a --listen %s --part", a)
+	s.start("cold-store --dir cold-b --listen %s --part", b)
+	first.awaitReady()
+	return "--cold-url http://" + first.http + "/history"
+}
+
 func (s *site) file(name, content string) string {
 	localtest.Must(s, os.WriteFile(filepath.Join(s.dir, name), []byte(content), 0o600))
 	return name

@@ -46,7 +46,7 @@ func (d *directory) record(name string, draw func() ([]string, error)) ([]string
 		return nil, err
 	}
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return s3utils.CheckValidBucketNameStrict(e.Name()) == nil }) {
-		return nil, errors.New("this folder has buckets already; --part and --parts need a new one, to which you can then move the cold tier")
+		return nil, errors.New("this folder has buckets already; --part and --parts need a new one")
 	}
 	ids, err := draw()
 	if err != nil {
