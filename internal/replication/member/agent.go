@@ -93,6 +93,7 @@ type viewRequest struct {
 func Start(cfg Config) (*Agent, error) {
 	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed(), pledges: map[string]cluster.Pledge{}}
 	a.Admin = a.As("")
+	a.deputies.graceUntil = cfg.Runtime.Elapsed() + startGrace
 	a.pledgeCache = pledgeCache{share: map[string]cluster.Pledge{}, arrived: map[string]cluster.Pledge{}, asking: map[string]bool{}}
 	view, err := readView(cfg.FS)
 	if err != nil {
@@ -288,6 +289,9 @@ func (a *Agent) followLoop() {
 			if a.poll(deputy, wait, wait+pollSlack) != nil {
 				a.trust(deputy, false)
 				a.followPeer("")
+				if a.justStarted() {
+					sched.Sleep(a.Runtime, failurePause)
+				}
 			}
 			continue
 		}

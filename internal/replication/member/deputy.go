@@ -21,6 +21,9 @@ const (
 	// deputyTimeout leaves a node over a second to reach the leader itself before it would count as down.
 	deputyTimeout = bundleWait + bundleTimeout + 100*time.Millisecond
 	maxBundle     = 256
+	// After a stop of all nodes, a deputy starts with its section, and then looks for control's leader. So a node that has just started
+	// goes on asking its deputy for views for startGrace, where all would otherwise turn to control at once.
+	startGrace = 500 * time.Millisecond
 )
 
 var errNotPassed = rpc.Errorf(rpc.Failed, "the deputy could not pass the report on")
@@ -49,6 +52,8 @@ type deputies struct {
 	failed  string // a deputy that has failed, and not worked since
 	peer    string // a peer that passes the view on in the deputy's place, while the node's reports reach no leader
 	bundle  []*rpc.Request
+
+	graceUntil time.Duration // in Elapsed time; see startGrace
 }
 
 func (a *Agent) section() section {
@@ -81,6 +86,8 @@ func (a *Agent) trust(deputy string, works bool) {
 	}
 }
 
+func (a *Agent) justStarted() bool { return a.Runtime.Elapsed() < a.deputies.graceUntil }
+
 // followPeer sets the peer from which the node takes its views. With "", it
 // goes back to its deputy or control.
 func (a *Agent) followPeer(peer string) {
@@ -98,7 +105,8 @@ func (a *Agent) viewDeputy() string {
 	}
 	a.deputies.mu.Lock()
 	defer a.deputies.mu.Unlock()
-	if deputy == a.Endpoint.Addr() || a.Identity.Has(cluster.Router) || deputy == a.deputies.failed {
+	failed := deputy == a.deputies.failed && !a.justStarted()
+	if deputy == a.Endpoint.Addr() || a.Identity.Has(cluster.Router) || failed {
 		deputy = ""
 	}
 	return cmp.Or(a.deputies.peer, deputy)
