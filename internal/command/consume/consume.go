@@ -27,8 +27,6 @@ const (
 	sessionTimeout = 10 * time.Second
 	// askTimeout bounds a question to the brokers, and the last commit.
 	askTimeout = 10 * time.Second
-	// partitionBytes is how much of one partition a fetch brings, which is a few requests' worth.
-	partitionBytes = 4 * batchBytes
 )
 
 // Config says what to read, and where to.
@@ -119,7 +117,7 @@ func (c *consumer) options() []kgo.Opt {
 	}
 	return append(slices.Clone(c.Brokers),
 		kgo.ConsumeTopics(c.Topic), kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout),
-		kgo.ConsumeResetOffset(reset), kgo.FetchMaxPartitionBytes(partitionBytes),
+		kgo.ConsumeResetOffset(reset), kgo.WithHooks(new(fetchSizer)),
 		// A transaction ends in a control record. Passing it lets the offset reach the end of the partition.
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
 		kgo.AutoCommitMarks(), kgo.AutoCommitInterval(commitEvery),
