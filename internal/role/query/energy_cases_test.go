@@ -184,6 +184,27 @@ func TestTheSoundStepThatUndoesAFallIsMarkedAndTheHoursBetweenAreNot(t *testing.
 	}
 }
 
+// The manual states this limit of the rule.
+func TestASoundStepThatUndoesAFallAfterOverADayCountsAsTheRegisterShowsIt(t *testing.T) {
+	const perHour, falls, returns = 240, 2, 27
+	points := readingsOf(longBegin, 15*second, seriesOf(30*perHour, func(i int) float64 {
+		if falls*perHour+perHour/2 <= i && i < returns*perHour+perHour/2 {
+			return float64(5e6+i*5-800) / 1000
+		}
+		return float64(5e6+i*5) / 1000
+	})...)
+	c := energyCluster(kindOf(t, "register"), alternating(t), points)
+	for _, coldBelow := range []int64{longBegin - oneDay, longEnd} {
+		coolBelow(c, coldBelow)
+		q := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}}
+		q.From, q.To = longBegin, longBegin+29*oneHour
+		rows, err := energyRows(t, c, q)
+		if fall, back := rows[longBegin+falls*oneHour], rows[longBegin+returns*oneHour]; !fall.estimated || back.estimated || back.value != 2 {
+			t.Errorf("the fall gives %+v, and the return %+v: %v", fall, back, err)
+		}
+	}
+}
+
 // A store books the middle of a run with no break by itself. A fall in another group must still mark all that it can.
 func TestAFallInAnotherGroupMarksTheEndsOfALongSoundRun(t *testing.T) {
 	const hours, leaves, returns = 240, 40, 200
