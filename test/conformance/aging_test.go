@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 var tick = flag.Duration("tick", 100*time.Millisecond, "the unit of the short ages, which are promised from 1s down to 100ms")
@@ -68,11 +70,17 @@ func TestDataGoesColdAndExpiresOnTime(t *testing.T) {
 
 func TestKeepRawReturnsPointsFromTheColdTier(t *testing.T) {
 	s := newSite(t)
-	a := newAging(s, "--keep-raw "+s.spreadColdStore())
+	cold, killPart := s.spreadColdStore()
+	a := newAging(s, "--keep-raw "+cold)
 	a.reach(130)
 	a.replica().is(200, noRows)
 	a.readAll("meter=a").is(200, rawRows)
 	a.get("/v1/aggregate?prefix=&precision=ns&from=0&to=%d&step=%v", a.bucket+int64(ticks(20)), ticks(20)).is(200, `{"rows":[{"count":2}]}`)
+
+	killPart()
+	localtest.Eventually(t, func() error {
+		return localtest.Contains(a.get("/v1/status").text, "cold_unreadable", "a part of the cold store is out of reach")
+	})
 }
 
 func TestWithoutAColdStoreNothingIsDropped(t *testing.T) {

@@ -132,14 +132,14 @@ func (s *site) coldStore() string {
 	return "--cold-url http://" + cold.http + "/history"
 }
 
-// spreadColdStore is coldStore with two parts.
-func (s *site) spreadColdStore() string {
+// spreadColdStore is coldStore with two parts, of which it can kill one.
+func (s *site) spreadColdStore() (setting string, killPart func()) {
 	first, a, b := &node{site: s, http: s.address()}, s.address(), s.address()
 	s.start("cold-store --dir cold --listen %s --parts %s,%s", first.http, a, b)
 	s.start("cold-store --dir cold-a --listen %s --part", a)
-	s.start("cold-store --dir cold-b --listen %s --part", b)
+	killPart = s.start("cold-store --dir cold-b --listen %s --part", b)
 	first.awaitReady()
-	return "--cold-url http://" + first.http + "/history"
+	return "--cold-url http://" + first.http + "/history", killPart
 }
 
 func (s *site) file(name, content string) string {

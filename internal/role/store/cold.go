@@ -157,7 +157,7 @@ func (m *machine) coldHealth() cold.Health {
 // describeReach reports a store that cannot reach the bucket. It does so for one that leads no group too, so that control gives it no
 // lead.
 func (s *Store) describeReach(report *cluster.Report) {
-	if err := s.tier.Unreachable(); err != nil {
+	if err := s.tier.Failure(); err != nil {
 		report.Problems = append(report.Problems, cluster.Problemf("cold_store_failing", "Nothing can go cold through store %s: %v", s.host.Name, err))
 	}
 }
@@ -172,7 +172,7 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		replica.Bucket = cluster.BucketUnused
 	}
 	problems := health.Problems()
-	if err := m.store.tier.Unreachable(); err != nil && usage.Segments > 0 {
+	if err := m.store.tier.Failure(); err != nil && usage.Segments > 0 {
 		problems = append(problems, cluster.Problemf("cold_unreadable", "Reads of cold data fail, and nothing more goes cold: %v", err))
 	}
 	m.recovery.Describe(replica)

@@ -62,6 +62,8 @@ func (c *currentBucket) TakesOldUploads() bool {
 	return err != nil || bucket.TakesOldUploads(b)
 }
 
+func (c *currentBucket) Outage() error { return c.call(bucket.Outage) }
+
 func (c *currentBucket) PutNewTracked(name string, data []byte) (bool, error) {
 	b, err := c.current()
 	if err != nil {

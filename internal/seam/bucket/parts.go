@@ -18,6 +18,8 @@ import (
 const (
 	// PartsHeader lists a cold-store's Parts.
 	PartsHeader = "X-Wattshed-Parts"
+	// OutageHeader says why a cold-store cannot reach one of its parts, if that is so.
+	OutageHeader = "X-Wattshed-Outage"
 	// PartHeader has a part's id: in a request the one that is meant, and in an answer the one that was reached.
 	PartHeader = "X-Wattshed-Part"
 )
@@ -74,11 +76,34 @@ func PartsTransport(roots *x509.CertPool, vet Vet) http.RoundTripper {
 	return vetted{newTransport(roots), vet}
 }
 
+// Spread is a Bucket whose service can answer while some of its objects are out of reach.
+type Spread interface {
+	// Outage returns why some are, going by the service's last answer, or nil.
+	Outage() error
+}
+
+// Outage uses that method of a bucket that has it.
+func Outage(b Bucket) error {
+	if spread, ok := b.(Spread); ok {
+		return spread.Outage()
+	}
+	return nil
+}
+
+// Outage implements Spread.
+func (s *S3) Outage() error {
+	if cause := s.parts.outage.Load(); cause != nil && *cause != "" {
+		return fmt.Errorf("a part of the cold store is out of reach: %s", *cause)
+	}
+	return nil
+}
+
 // withParts sends a request for a stripe to the part that has it, once the cold-store has named its parts.
 type withParts struct {
 	http.RoundTripper
 	bucket string
 	named  atomic.Pointer[Parts]
+	outage atomic.Pointer[string]
 }
 
 func (w *withParts) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -92,6 +117,7 @@ func (w *withParts) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer, err := w.RoundTripper.RoundTrip(r)
 	if err == nil {
 		w.named.Store(new(parseParts(answer.Header.Get(PartsHeader))))
+		w.outage.Store(new(answer.Header.Get(OutageHeader)))
 	}
 	return answer, err
 }
@@ -119,5 +145,10 @@ func (p Part) Vouch(answer *http.Response) (*http.Response, error) {
 		return answer, nil
 	}
 	answer.Body.Close()
-	return nil, fmt.Errorf("%s does not serve the cold store's part %s; start that part on its own folder", p.Address, p.ID)
+	return nil, p.Absence()
+}
+
+// Absence is the error for something else that answers at the part's address.
+func (p Part) Absence() error {
+	return fmt.Errorf("%s does not serve the cold store's part %s; start that part on its own folder", p.Address, p.ID)
 }

@@ -59,6 +59,7 @@ type S3 struct {
 	honoursRequired atomic.Bool
 	digests         digests
 	expiry          expiry
+	parts           *withParts
 	patience        time.Duration // callTimeout, which tests lower
 	pacer           pacer
 }
@@ -93,8 +94,8 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 		return nil, err
 	}
 	s := &S3{bucket: name, folder: folder, patience: callTimeout}
-	spread := &withParts{RoundTripper: vetted{newTransport(roots), vet}, bucket: name}
-	transport := withRequired{withExpiry{withTracking{spread}, &s.expiry}, &s.honoursRequired}
+	s.parts = &withParts{RoundTripper: vetted{newTransport(roots), vet}, bucket: name}
+	transport := withRequired{withExpiry{withTracking{s.parts}, &s.expiry}, &s.honoursRequired}
 	s.core, err = minio.NewCore(u.Host, &minio.Options{
 		Creds:      keyChain(),
 		Secure:     u.Scheme == "https",

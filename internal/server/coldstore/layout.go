@@ -22,8 +22,8 @@ import (
 const (
 	// partFile has the id of a folder that is a part, and partsFile the ids of a folder's parts, one a line.
 	partFile, partsFile = ".part", ".parts"
-	// greetAgain is the pause between attempts to reach a part at the first start.
-	greetAgain = time.Second
+	// A part is greeted again after greetAgain, and has greetTimeout to answer.
+	greetAgain, greetTimeout = time.Second, 4 * time.Second
 )
 
 // ids returns those in partFile or partsFile, or none if there is no such file.
@@ -110,7 +110,7 @@ func (s *Server) greetParts(ctx context.Context) (ids []string, _ error) {
 }
 
 func (s *Server) greet(ctx context.Context, address string) (id string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodHead, s.config.PartsScheme+"://"+address+"/part", nil)
 	if err != nil {

@@ -16,8 +16,8 @@ import (
 
 // A cold store passes its callers' own requests on to its parts, which check the same signature. See bucket.Parts.
 
-// partTimeout bounds a part's greeting, and its page of a listing.
-const partTimeout = 10 * time.Second
+// pageTimeout bounds a part's page of a listing.
+const pageTimeout = 10 * time.Second
 
 var errOtherPart = refusal(http.StatusServiceUnavailable, "ServiceUnavailable", "this process is a part of a cold store, and not the one that was asked for; the cold URL should name the process that has --parts")
 
@@ -65,7 +65,7 @@ func (s *Server) listParts(r *http.Request, prefix string) (objects []listedObje
 	if bucket.InRecords(prefix) {
 		return nil, false, nil
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), partTimeout)
+	ctx, cancel := context.WithTimeout(r.Context(), pageTimeout)
 	defer cancel()
 	pages := make([]listResult, len(s.parts))
 	err := sched.Parallel(sched.Real{}, len(pages), len(pages), func(i int) error {

@@ -63,6 +63,7 @@ type Server struct {
 	stallTimeout time.Duration // the constant, which tests lower
 	partID       string        // "" unless this is a part
 	parts        bucket.Parts
+	watch        partsWatch
 }
 
 // Open prepares to serve the directory. At the first start with Parts, it waits for them until the context ends.
@@ -73,13 +74,15 @@ func Open(ctx context.Context, config Config) (*Server, error) {
 	}
 	s := &Server{config: config, dir: dir, uploads: newUploadPlaces(), stallTimeout: stallTimeout}
 	if err := s.settleLayout(ctx); err != nil {
-		return nil, errors.Join(err, s.Close())
+		return nil, errors.Join(err, dir.root.Close())
 	}
+	s.watchParts()
 	return s, nil
 }
 
 // Close releases the directory.
 func (s *Server) Close() error {
+	s.watch.stop()
 	return s.dir.root.Close()
 }
 
@@ -94,6 +97,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if s.parts != nil {
 		w.Header().Set(bucket.PartsHeader, s.parts.String())
+		w.Header().Set(bucket.OutageHeader, s.watch.outage())
 	}
 	err := s.serve(w, r)
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -27,6 +28,7 @@ type probe struct {
 	askedAt  time.Duration // when the probe began, or a later moment at which the bucket had answered a query
 	answered int64         // the Tier's count at askedAt
 	failure  error
+	outage   error // of some objects, in a bucket that answers
 }
 
 // Probe asks the bucket for one byte, so that Unreachable is current without any traffic. Only one task may call it.
@@ -36,9 +38,10 @@ func (t *Tier) Probe(clusterID string) {
 	p.open, p.askedAt, p.answered = true, t.Runtime.Elapsed(), t.Answered()
 	p.mu.Unlock()
 	_, err := objstore.IsMarked(t.Bucket.Bucket, clusterID)
+	outage := bucket.Outage(t.Bucket.Bucket)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.open, p.failure = false, err
+	p.open, p.failure, p.outage = false, err, outage
 }
 
 // Unreachable returns why the last Probe failed, ErrHangs if one is overdue, or nil.
@@ -54,6 +57,16 @@ func (t *Tier) Unreachable() error {
 		return ErrHangs
 	}
 	return p.failure
+}
+
+// Failure returns why cold data cannot be read, whether all of the bucket is Unreachable or a part of it, or nil.
+func (t *Tier) Failure() error {
+	if err := t.Unreachable(); err != nil {
+		return err
+	}
+	t.probe.mu.Lock()
+	defer t.probe.mu.Unlock()
+	return t.probe.outage
 }
 
 // Answered returns a count that grows while the bucket answers the reads of queries.
