@@ -9,6 +9,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | Entry | Question |
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | Where does the main job's time go at full size, on separate machines? |
+| [cold-store-parts](cold-store-parts.md) | How does the cold store outgrow one host's link? |
+| [a-thousand-machines](a-thousand-machines.md) | Does the brief's cluster hold the gate, and what binds? |
 | [robbed-routers](robbed-routers.md) | What should a node do whose host takes much of its time? |
 | [full-stores](full-stores.md) | Why did reads starve and writes stall on full one-core stores? |
 | [stragglers](stragglers.md) | What does a call wait for when it misses its phase of the beat? |

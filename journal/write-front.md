@@ -137,3 +137,19 @@ It does narrow. With 30 million meters and large requests it went from 72 groups
 A front that has just narrowed thus gains little for as long as points are late. One that a cluster starts with has no such wait.
 
 The model showed one reason why a front may never narrow. Where many meters report on the same instant, a leader's work swings within each period while its busy time does not. Each low figure began the wait again. The slower average is used now.
+
+## Starting narrow
+
+A cluster of under 256 stores started with all its groups, and was to narrow. With 180 stores and `full.plan`'s load it never did. Each store had 1,000 messages a second for 22,000 points that it led, and was a third busy.
+The safe bound takes all of that cost to grow with the points, so it asked for more than the 45 groups that fit. **A front that is too wide hides the fact.** One that is too narrow shows it in seconds, so a cluster now starts on a front from 128 stores.
+
+| `full-small.plan`, one run each | All 180 groups | Starting with 32 |
+|---|--:|--:|
+| Width | 180 | 17 when calm, 25 in the heatwave, 38 and then all at the tripling |
+| Cores that the servers used in the heatwave | 36 to 63 | 17 to 36 |
+| A router's messages a second | 4,155 | 776 |
+| One generator's longest wait in a window of the heatwave with no fault | 381 to 751 ms | 213 to 468, and once 951 |
+| At the zone's return | 1.2 s | 3.5 s |
+| After the tripling | 0.5 to 2.4 s | 0.7 to 1.6 s |
+
+The second run also had that day's changes to routers and leaders, and other hosts. Its return was worse, since busy leaders had to feed their members. A cluster that has all groups, such as an upgraded one, may still never narrow.
