@@ -6,3 +6,5 @@
 But its front could have only 45 groups, and fell back to all of them at the tripling.
 
 Two things need the full size. Does the front carry the tripling when it has room to widen? And do 870 idle groups, whose leaders change at a zone's cut and return, disturb control or the routers on a network where each packet costs time?
+
+**1,000 machines could not be had.** The pool refused any cluster of over 500. So `full-half.plan` asks the same questions of 402 stores, whose front has room for 100 groups.
