@@ -122,14 +122,14 @@ func (f *fold) groupOf(metric labels.Labels) *foldedGroup {
 	return &f.groups[place]
 }
 
-// add folds in a series, each of whose samples is current until the next or for the grid's reach. It returns the work that took.
-func (f *fold) add(series prom.Series) (work int64) {
+// add folds in a meter's series, each of whose samples is current until the next or for the grid's reach. It returns the work that took.
+func (f *fold) add(meter string, series prom.Series) (work int64) {
 	samples := series.Floats
 	if len(samples) == 0 {
 		return 0
 	}
 	steps := f.groupOf(series.Metric).steps
-	f.meter = append(f.meter[:0], series.Metric.Get(MeterLabel)...)
+	f.meter = append(f.meter[:0], meter...)
 	for i, sample := range samples {
 		until := sample.T + f.grid.reach
 		if i+1 < len(samples) {

@@ -200,10 +200,10 @@ func (l *loader) addAnswer(place point.Selector) error {
 			return err
 		}
 		if rows == nil {
-			return l.endMeter()
+			return l.endMeter(meter)
 		}
 		if !begun || string(rows.Meter) != meter {
-			if err := l.endMeter(); err != nil {
+			if err := l.endMeter(meter); err != nil {
 				return err
 			}
 			if l.betweenMeters != nil {
@@ -308,7 +308,7 @@ func (l *loader) endMeans() (err error) {
 	return err
 }
 
-func (l *loader) endMeter() error {
+func (l *loader) endMeter(meter string) error {
 	for i := len(l.series) - l.own; l.divided && i < len(l.series); i++ {
 		for cell, count := range l.counts[i].Floats {
 			l.series[i].Floats[cell].F /= count.F
@@ -321,7 +321,7 @@ func (l *loader) endMeter() error {
 	}
 	for i := range l.series {
 		s := &l.series[i]
-		l.budget.spend(l.whole.add(*s))
+		l.budget.spend(l.whole.add(meter, *s))
 		l.budget.samples, s.Floats = l.budget.samples-int64(len(s.Floats)), s.Floats[:0]
 	}
 	l.series = l.series[:0]

@@ -31,7 +31,7 @@ func (q *querier) loadPart(ctx context.Context, p part, u *use, g grid) (kept []
 	case u.folding != nil:
 		whole := newFold(u, g, &q.budget)
 		err = each(func(s prom.Series) error {
-			whole.add(s)
+			whole.add(s.Metric.Get(MeterLabel), s)
 			return q.budget.checkMemory()
 		})
 		kept = whole.result()
