@@ -42,8 +42,12 @@ Its leader refused requests for a confirmed view until it was assured, and each 
 | 240 nodes, and only through deputies | 1,124 | 568 |
 | 999 nodes, held and shared | 5,079 | 2,472 |
 | 999 nodes, and only through deputies | 4,140 | 1,077 |
-| 999 nodes, with marks through deputies too | **2,639** | 1,035 |
+| 999 nodes, with marks through deputies too | 2,639 | 1,035 |
+| 999 nodes, and stores keep to a deputy that is starting | **1,353** | 792 |
 
 An earlier commit had 4,628 in the first second at 999 nodes, and the goal is 2,500. Of the 4,140, each store's question for its mark made 1,915.
 Spreading those over two seconds would let an old disk run before control had been asked, or else delay every start. So a deputy now asks for its whole section, 50 ms after the first question. That leaves about 360.
 A deputy that is paused delays control's answer past the store's start, as a slow control does, and the disk is then exposed a second later.
+
+Views then made 1,580. A store turned to control for them as soon as its deputy failed it once, and a deputy that is starting has no leader to pass reports to. A store now keeps to its deputy for its first 0.5 s, which leaves 297.
+These are single runs of `-census.stores 936 -census.routers 60 -census.requests 3 -census.points 100 -census.scenes restart`. In a zone's cut with 900 stores, one router of that zone had 2,943, nearly all for its relays. That is not fixed.

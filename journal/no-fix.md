@@ -111,3 +111,26 @@ It finds out as soon as it misses the other side. `TestASideThatWasSuspendedThro
 **A power cut kills one of the only two members in sync.** The survivor's disk is the same whether it is current, or a copy from before the two took more writes. The third was out, and the witnesses hold no entries. So it waits, and no answer is wrong. `TestAnOldDiskAndAStoreThatWasAwayServeNothingWithoutTheThird` pins it.
 
 The rows on disks that all go back, on two old disks, on a control with no bucket and on two sides without one are declared as far as anything survives, and each names its script or has `TestWithNoBucketLostOrdersAreTakenFromTheSilentNodes`.
+
+## Every row of the table, at format 5
+
+Five cases were expected to stay, and the table has 26 rows. Each was read again, by someone who had not written it. A row stays only if the cluster cannot know the right answer, so this gives what is missing in each.
+
+| Rows | What no survivor can know | What shows |
+|---|---|---|
+| The five: all disks go back; a side with no bucket; a drill at the same addresses; a false reading with no break; one of two in sync dies | See above, and [breaks](breaks.md) | As the table says |
+| Most of a group's disks are lost | Whether the lost ones took more. Any evidence makes it a known loss. **A taken replace was overlooked as evidence, which [is fixed](bugs/a-taken-replace-is-missing-from-a-complete-read.md)** | `recover` says from when |
+| Two disks go back to just before a write | Whether the third's last entry was ever answered. Knowing takes a second sync, [which was built](bugs/two-old-disks-drop-a-last-write.md) and cost a sixth of the throughput | `disputed` |
+| A member and its cold witness; a recovery from before a move; a lone control; a side that is suspended, or runs for under 3 s | Which of two histories happened: see above | Nothing at first, and a doubt or a stop once a node returns |
+| Control is lost with no bucket, or before format 5 | The orders, which were nowhere else | `unverified` |
+| A copy runs at the home's addresses while the original is silent for a day | Whether the original has moved there. It is the drill's case, a day later | Nothing |
+| A backup by older nodes; a backup of `0e7b62a`; a summary that hides a break; a point on a bucket's edge; both zeros | What an earlier release did not write down. The zeros can also meet in today's files, if a meter leaves a group and returns within one bucket: each group's summary has the order of its own points only | A mark or a warning, except for the first |
+| A file whose meters have different quantities | That they do. No cell says so | Nothing |
+| The cold store loses an object; a late deletion meets a bucket that was put back | The bytes | Reads fail |
+| Memory or a disk lies | The value before it was checksummed, or whether a sync happened | Nothing |
+| Two holes in the only log | Whether the later line was refused: see above | `may_hold_refused` |
+| All clocks are ahead at the start, or slightly slow for an hour | The true time, since every source of it agrees | Refusals |
+| An outage outlasts `--max-age` | Nothing: this is the operator's own limit, and is listed since it bounds a promise | `too_old` |
+
+One row holds an open bug: the 503s after clocks that were ahead are mended. The README lists it, with a script.
+Three rows could be closed at a price that was judged too high, so they are trades and not proofs: two disks that go back (a second sync), two holes (a lookup before logging), and a member that is `benched` (its stalls would hold up all writes).

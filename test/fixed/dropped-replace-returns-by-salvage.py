@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """`recover` drops a replace of a hot point that only the missing stores had. When they return, its value must not be stored unasked.
 
-Promise: `recover` carries out no order unless you take it, and none turns up later. With TRIGGER=0 the replace is taken, and its value is owed.
+Promise: `recover` carries out no order unless you take it, and none turns up later. With TRIGGER=0 the replace is taken, and its value is owed:
+until they return, reads must say that it may be lost.
 """
 from rig import *
 from _recovery import asked, recover_without
@@ -23,6 +24,8 @@ def case() -> tuple[bool, str]:
     time.sleep(3)
     recovered, out = recover_without(c, "s2,s3", orders="drop" if TRIGGER else "take")
     assert recovered and asked(out), out
+    if not TRIGGER and soon(lambda: c.get("/v1/readings", meter="a00", from_=at, to=at + 1)[1].get("complete"), 3):
+        return False, "a read lacks the replace that was taken, and says that it is complete"
     s2.start(), s3.start()
 
     def values() -> list[float]:

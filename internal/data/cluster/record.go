@@ -40,6 +40,9 @@ type Record struct {
 	Dropped []Dropped `json:",omitempty"`
 	// DroppedEdits are the numbers of the imports and replaces that an operator has dropped.
 	DroppedEdits []uint64 `json:",omitempty"`
+	// TookValues is set from when an operator takes an import or a replace until every group has a leader. The record has no rows, and
+	// the stores that missed such an order have most likely missed those too.
+	TookValues bool `json:",omitempty"`
 }
 
 // A Parting is where a history of control has left a site. Any later entry of that site's record is another history's.

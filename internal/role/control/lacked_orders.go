@@ -97,8 +97,9 @@ func (d *draft) carryOut(lacked []cluster.Order, choice cluster.OrderChoice) err
 		if o.Edit != nil {
 			spent = max(spent, o.Edit.Number)
 		}
+		storesValues := o.Edit != nil && o.Edit.Kind != cluster.EditDelete && d.view.Format >= cluster.FormatOrders
 		if !slices.Contains(choice.Take, o.Name()) {
-			if storesValues := o.Edit != nil && o.Edit.Kind != cluster.EditDelete; storesValues && d.view.Format >= cluster.FormatOrders {
+			if storesValues {
 				d.Record.DroppedEdits = append(slices.Clip(d.Record.DroppedEdits), o.Edit.Number)
 			}
 			continue
@@ -106,6 +107,7 @@ func (d *draft) carryOut(lacked []cluster.Order, choice cluster.OrderChoice) err
 		if o.Edit != nil {
 			edits = append(edits, *o.Edit)
 		}
+		d.Record.TookValues = d.Record.TookValues || storesValues
 		settings, err := d.Settings.After(&o)
 		if err != nil {
 			return rpc.Errorf(rpc.Conflict, "order %s cannot be taken: %v", o.Name(), err)

@@ -102,6 +102,11 @@ func (l *leader) recordCopies(d *draft) error {
 			d.setGroup(g)
 		}
 	}
+	leaderless := func(g cluster.Group) bool { return !leaders[g.ID].Leads }
+	if d.view.Record.TookValues && !slices.ContainsFunc(d.view.Groups, leaderless) {
+		d.revise()
+		d.Record.TookValues = false
+	}
 	if d.Revision > d.view.Revision {
 		return nil
 	}

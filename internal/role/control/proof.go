@@ -19,7 +19,7 @@ func (a assessment) knownLoss() cluster.KnownLoss {
 			loss.GivenUp = append(loss.GivenUp, m.Replica)
 		}
 	}
-	if !a.survivor.Whole || a.forgotten > 0 || slices.ContainsFunc(a.aside, func(r replicaData) bool { return !r.Whole }) {
+	if !a.survivor.Whole || a.forgotten > 0 || a.missedEdit || slices.ContainsFunc(a.aside, func(r replicaData) bool { return !r.Whole }) {
 		loss.Needed = int64(a.half()) - int64(len(a.group.Members)-len(loss.GivenUp))
 	}
 	// Histories may have parted, so each other whole copy has to be compared with the

@@ -226,6 +226,7 @@ type assessment struct {
 	live           []cluster.ReplicaReport // the reports of the running replicas
 	absent         []cluster.Member        // the members with neither a replica nor a copy
 	forgotten      int                     // how many of those were on a disk that is back, and was set aside without them
+	missedEdit     bool                    // an operator has taken an import or a replace that perhaps only those had
 	survivor       replicaData             // the best copy to rebuild from; its node is "" if there is none
 }
 
@@ -255,6 +256,7 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 			}
 		}
 	}
+	a.missedEdit = view.Record.TookValues && len(a.absent) > 0
 	a.survivor = best(slices.Concat(a.running, a.aside))
 	if a.survivor.node == "" && len(a.aside) == 0 {
 		// At most a former member's copy is left. It is never whole, since the group went on after it. If a

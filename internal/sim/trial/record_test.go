@@ -271,6 +271,42 @@ func TestSalvageCarriesOutAReplaceOnlyIfItWasTaken(test *testing.T) {
 	}
 }
 
+func TestAGroupThatIsRebuiltWithoutATakenReplaceDeclaresALossUntilThatIsBack(test *testing.T) {
+	for _, drops := range []bool{false, true} {
+		play(test, controlOnStores(3, 2), func(t *trial) {
+			at := t.Now()
+			t.writeKept(t.with(cluster.Router)[0], "load", at)
+			t.dropsOrder = func(cluster.LackedOrder) bool { return drops }
+			held := true
+			t.cold.Gateway = func(name string, _ func() error) bool {
+				for held && strings.Contains(name, "/manifest-") { // so that none tells of the replace
+					t.Sleep(time.Second)
+				}
+				return false
+			}
+			router, lost := t.recoverControlFromBefore(func(via *host) {
+				piece := importer.PieceID{Edit: t.beginEdit(via, cluster.EditReplace, "correction"), Piece: 1}
+				t.importPiece(via, piece, bytes.Replace(keptLine(via, "load", at), []byte("=1 "), []byte("=2 "), 1))
+			})
+			declared := func() bool {
+				return len(router.node.Agent.View().Lost(point.Selector{Meters: []string{"kept"}, From: at, To: at + 1})) > 0
+			}
+			t.Sleep(10 * time.Second)
+			t.check("the groups' recovery", t.goOnWithout(router, lost[0].Name, lost[1].Name))
+			if t.Sleep(10 * time.Second); declared() == drops || router.node.Agent.View().Record.TookValues {
+				test.Errorf("the replace is dropped: %v, a loss is declared: %v, and the record is %+v", drops, declared(), router.node.Agent.View().Record)
+			}
+			held = false
+			for _, h := range lost {
+				h.keptDown = 0
+			}
+			if t.Sleep(time.Minute); declared() && !drops {
+				test.Error("the loss outlasts the return of the stores")
+			}
+		})
+	}
+}
+
 func TestTwoRecoveriesFromOneViewGiveOutDifferentNumbers(test *testing.T) {
 	play(test, controlOnStores(3, 1), func(t *trial) {
 		router := t.with(cluster.Router)[0]
