@@ -30,14 +30,14 @@ func (r *Router) keepTime() {
 			}
 		}
 		now := r.rt.Elapsed()
-		r.lateness.note(now - last)
+		spare := r.agent.SpareTime()
+		hurried = spare < hurriedFrom || hurried && spare < hurriedUntil
+		r.lateness.note(now-last, hurried)
 		last = now
 		made := r.calls.Load() - calls
 		calls += made
 		even := beat.Number()%int64(longStep/rpc.BeatLength) == 0
 		load = load.next(r.layout.Load().serving, now)
-		spare := r.agent.SpareTime()
-		hurried = spare < hurriedFrom || hurried && spare < hurriedUntil
 		next := r.rhythm.next(int(made), scene{odd: !even, pressed: r.door.pressed(), crowded: r.agent.Crowded(), roomy: load.roomy, hurried: hurried})
 		for _, a := range next.answers {
 			a.give(r.rt.Elapsed())

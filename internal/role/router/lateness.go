@@ -15,6 +15,8 @@ const (
 	lateSteps, mostEarly = 5, 1200 * time.Millisecond
 	// A delay of up to usualDelay counts as none. A longer one fades by a part in latenessMemory with each beat.
 	usualDelay, latenessMemory = rpc.BeatLength, 250
+	// On full cores the first long delay may come at any moment, so the router allows for hurriedDelay before it has seen one.
+	hurriedDelay = 3 * usualDelay
 	// A delay of over pausedAfter was a stop of the process, which says nothing of what follows.
 	pausedAfter = time.Second
 	// A write keeps leastLeft, in which idle groups would store it.
@@ -24,11 +26,14 @@ const (
 // lateness is a fading maximum of how late the router's task has run. Only that task changes it.
 type lateness struct{ worst atomic.Int64 }
 
-// note takes the time from one beat's work to the next.
-func (l *lateness) note(gap time.Duration) {
+// note takes the time from one beat's work to the next, and whether the node's cores are nearly full.
+func (l *lateness) note(gap time.Duration, hurried bool) {
 	worst := time.Duration(l.worst.Load())
 	if worst -= worst / latenessMemory; gap < pausedAfter {
 		worst = max(worst, gap-rpc.BeatLength)
+	}
+	if hurried {
+		worst = max(worst, hurriedDelay)
 	}
 	l.worst.Store(int64(worst))
 }

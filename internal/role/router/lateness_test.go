@@ -39,8 +39,16 @@ func TestARouterThatBecomesLateGivesUpSoonerOnTheWritesThatItHolds(t *testing.T)
 		r.silence(1)
 		r.Go(func() {
 			r.Sleep(2 * time.Second)
-			r.lateness.note(5 * rpc.BeatLength)
+			r.lateness.note(5*rpc.BeatLength, false)
 		})
 		r.expect(r.lines(1, "a", 0), "0 unavailable[1]", 3*time.Second)
+	})
+}
+
+func TestARouterOnFullCoresLeavesMoreTimeForItsAnswers(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.silence(1)
+		r.cluster.RouterBusy = 0.9
+		r.expect(r.lines(1, "a", 0), "0 unavailable[1]", 3100*time.Millisecond)
 	})
 }
