@@ -21,8 +21,9 @@ const (
 	// A form of up to smallFormBytes costs no more than its connection, and never waits.
 	smallFormBytes = 8 << 10
 	// Other forms hold a part of the queries' memory, from before they are read until their answers end. Those of which modestAtOnce
-	// fit in modestForms have that part, and a floor, so that neither larger forms nor answers can shut them out.
-	modestForms, modestFloor, modestAtOnce, largeForms = 0.3, 0.2, 8, 0.8
+	// fit in modestForms have that part, and a floor, so that neither larger forms nor answers can shut them out. The floor is small,
+	// since the answers have theirs, and a large form needs room beside them all.
+	modestForms, modestFloor, modestAtOnce, largeForms = 0.3, 0.03, 8, 0.8
 	// A form waits its turn, unless the router's queries stand still for formPatience.
 	formPatience, longestFormWait = 2 * time.Second, 10 * time.Minute
 	// A form must arrive within formGrace, and the time that its size takes at slowestForm bytes a second.
