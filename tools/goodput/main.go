@@ -1,5 +1,5 @@
 // Goodput is the fleet of run.py. Each collector has its own meters, and repeats a whole batch until some attempt is acknowledged.
-// It prints the points that have fallen due and those that are acknowledged, once a second.
+// Once a second it prints the points that have fallen due, those that are acknowledged, and those of them that later ones overtook.
 package main
 
 import (
@@ -38,14 +38,15 @@ var (
 	web    = http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 10 * collectors}}
 	bodies = sync.Pool{New: func() any { return new([metersEach * lineBytes]byte) }}
 
-	due, acknowledged atomic.Int64
+	due, acknowledged, overtaken atomic.Int64
 )
 
 // A collector's batches differ only in their stamp and their loads.
 type collector struct {
 	lines  []byte
 	router atomic.Int64
-	stamps chan int64 // of the batches that are due, in milliseconds
+	newest atomic.Int64 // about the highest stamp that is acknowledged
+	stamps chan int64   // of the batches that are due, in milliseconds
 }
 
 func meterID(number int) string { return fmt.Sprintf("b%08x", uint32(number)*2654435761) }
@@ -93,7 +94,11 @@ func (c *collector) deliver(routers []string, stamp int64) {
 		}()
 		select {
 		case <-stored:
-			acknowledged.Add(metersEach)
+			if acknowledged.Add(metersEach); stamp < c.newest.Load() {
+				overtaken.Add(metersEach)
+			} else {
+				c.newest.Store(stamp)
+			}
 			return
 		case <-again.C:
 		}
@@ -152,6 +157,6 @@ func main() {
 	go offer(fleet, routers, began, seconds)
 	for second := range len(seconds) + 1 {
 		time.Sleep(time.Until(began.Add(time.Duration(second) * time.Second)))
-		fmt.Println(due.Load(), acknowledged.Load())
+		fmt.Println(due.Load(), acknowledged.Load(), overtaken.Load())
 	}
 }

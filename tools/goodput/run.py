@@ -32,8 +32,9 @@ def play(rates: list[float], net: int) -> tuple[Site, list[int], int]:
     site.benches.append(spawn([FLEET, *flags.split()], str(log)))
     threading.Thread(target=site.probe, args=(site.routers,), daemon=True).start()
     assert site.benches[0].wait() == 0, log.read_text()[-500:]
-    due, stored = zip(*(map(int, line.split()) for line in log.read_text().splitlines()), strict=True)
+    due, stored, overtaken = zip(*(map(int, line.split()) for line in log.read_text().splitlines()), strict=True)
     say("M points/s in each 5 s:", *[f"{(stored[at + 5] - stored[at]) / 5e6:.2f}" for at in range(WARMUP, END, 5)])
+    say("of those, overtaken in each 5 s:", *[f"{(overtaken[at + 5] - overtaken[at]) / 5e6:.2f}" for at in range(WARMUP, END, 5)])
     return site, list(stored), due[-1]
 
 
