@@ -1,0 +1,95 @@
+# The last check of format 5
+
+A model that wrote none of the product's code tried the history of a reading and SQL with limited tokens, ran the fault run and new seeds, and judged the tests that others changed.
+Fault runs had cores of their own. All else shared a machine whose load was about 100, so it measured no speed.
+
+## Before the last fix
+
+| Fault run | Commit | Faults | Lines acknowledged | Result |
+|---|---|--:|--:|---|
+| `-lasting` | `37932b25` | 9 | 233,888 | Held |
+| An upgrade from `4c6f07b7`, with edits and backups | | 30 | 219,283 | Held |
+| `-ruinous` | | 12 | 222,346 | Held |
+| `-small-disks -edits -restful` | | 22 | 232,566 | Held |
+| `-stores 20` | | 18 | 162,709 | Held |
+| A flood, with all nodes on two cores | | 22 | 25 million | **86 answers took over 4 s.** Nearly all were to writes sent in their router's first second |
+| A flood through 16 routers | | 8 | 60 million | **One answer took 4.07 s** |
+| Only power cuts | `12acbd65` | | | Void. Other tests' mount namespaces held the disks that it had shut down, so they never came back. The tool now says so |
+| Only power cuts, with edits and backups | `22ec81bf` | 46 | 130,262 | Held |
+| `-restful -cold-caches -backups` | | 19 | 164,779 | Held |
+| The first flood again | | 21 | 16 million | **One answer took 4.6 s,** to 130,120 lines |
+
+So the late and unanswered writes of [the last check](check-sql-and-access.md) did not recur on quiet cores, except under a flood.
+
+### History, and SQL with a limited token
+
+A script kept its own map of 24 meters' points and corrections, on a secure cluster of five stores. Three tokens replaced, added, erased and restored readings, hot, cold and just going cold. Some commands were killed and repeated.
+Meanwhile nodes were killed, paused, cut off and wiped, the scheme changed every few seconds, and backups ran. The script is not kept.
+
+| Promise | Tried | Result |
+|---|---|---|
+| History has each change once, with its old and new values, token and reason, until a delete erases it | 594 answers with 77,000 rows, in pages of 7 to 10,000, in three runs. One kept raw points, and two had floods | Held |
+| A backup has that history | Each run's last backup was restored and read whole | Held |
+| A limited token sees only its own meters and time | Two thirds of those answers, by a prefix and by a label that changed up to six times for a meter | Held |
+| SQL is exact or an error for such a token | 759 answers to 12 shapes of statement, `max(time)` and `DISTINCT ON` among them. 109 more were refused for needing cold points | Held |
+| A reason stays text | Formulas, escapes, bad UTF-8 and 501 bytes, as a table, CSV and JSON. Twelve odd requests | Held |
+
+### Seeds
+
+| Failure | Cause |
+|---|---|
+| Seed 11004100208 of `37932b25`: erased values were back in the bucket after the delete was `done` | An unanswered upload arrived after its time had expired, and its name was free by then. `53ed5e8c` keeps a name for 40 minutes whatever its time |
+| One seed in 25 from `53ed5e8c` to `22ec81bf`: the bucket is never emptied | The trial took those empty objects for points. `1ab1d446` mended it |
+
+## Tests that were changed
+
+A verdict is by reading, unless it names a run.
+
+| Change | Verdict | Reason, or what could go unseen |
+|---|---|---|
+| `4054af48`, `feeders_test.go` | Was **weaker**; restored | A power's short answer was excused by a flag that no client sees. It must now have the warning too. Run: 24 seeds pass |
+| `37932b25`, the older copy | As strict | A paused original can sweep nothing, so all that the copy adds is seen. No script has the two running at once |
+| `6421e277`, SQL beside faults | As strict | It skips only the first 2 s, in which no bucket is whole |
+| `d16bb2cd` and `56545b69`, the planner | Right for the new design, and **narrower** | Groups now pass on their own leads, which the planner's tests only model. They show that control adds no handover. The real ones are timed by `TestNoRequestWaitsASecondWhenAStoreHalfFails` and consensus's tests |
+| `b41516fa`, `a7f5a325` and `1066826d`, the planner | Stricter | Each adds a case |
+| A flood is shed, from 75 to 60% | Restored | `182cef62` found the cause |
+| A retry beside backlogs, from 250 to 350 ms | Stays **weaker** | Run: it takes 332 ms. Only a change to the router can restore it |
+| `telegraf_test.go` is gone | Right | So is the file that it tested. JSON and `consume` have tests of their own |
+| `editors/register.go` is gone | **Narrower** | The editors' counter is exact, but has no break. Registers with breaks meet edits, moves and power cuts in `bills_test.go`, and no old disk or ruin |
+| `lost_history_test.go` | Stricter with a bucket; **narrower** without | Six tests of orders that came back by themselves went with that mechanism. One test takes them by hand. None has a retired node that returns with an order |
+| `order_ledger_test.go` | Stricter | Each order must hold at once, also after a rollback and a restore |
+| `cut_buckets_test.go` | Stricter | Three expected failures must now pass. Two tests promise whole buckets, so that no second try hides a refusal |
+| `outgrown_test.go` | Right for the new rule, and **weaker** in one case | A lone control that is put back with its first flag had to wait. It now serves as `unverified`, which the promises state |
+| `relays_test.go` | Stricter under faults; one case restored | It had lost the line that is repeated 140,000 times. Run: it passes |
+| Two old disks beside a third that is up | Restored | It has 12 tries again |
+| The script of a cold correction that is rolled back | Was **weaker**; mended | Its last read passed if it was refused. Run: it holds |
+| `53ed5e8c` and `1ab1d446`, late uploads | Stricter | An upload must be refused after its expiry too. Only empty objects may stay, and another test requires them gone within an hour |
+| `ba4e6a50`, `0c13f040`, `c0514ce1`, `12acbd65` and `2b3fb618` | Stricter | Each adds a demand or a case |
+
+I changed two tests myself, so these are not independent verdicts.
+
+- **The fault run's 4 s** now run from when the request left the sender's kernel until the answer arrived there, since a flood fills the load's own cores. After any retransmission they run from the call's start. A flood's own requests are now held to the limit, where they were only counted.
+- **The test of a paused router** took a slow answer for the pause. It now waits for the kernel's word.
+
+The last checker loosened four checks: a lacked order after control's disks went back (`b51a1daf`), marked energy beside unread time (that and `068884ce`), `unverified` answers after a rollback of every disk (`c54fff3b`), and an outage across a router's restart (`f005053d`).
+
+## The known issues of `4c6f07b7`
+
+Of the 53 that had a script, 10 were still listed when this check began.
+
+| Scripts | What became of the issue |
+|--:|---|
+| 32 | Fixed, or refused with the cause. The script is in `test/fixed`, and demands that. For six of them, about registers, the fix is that the energy is marked |
+| 8 | **Not fixed, but flagged.** The answer now has a doubt, a warning or a loss that is not proven, and the script demands that. [Promises](../docs/promises.md#what-is-outside-them) lists them |
+| 3 | Telegraf's faults remain. The files that met them are withdrawn |
+
+Five of those scripts are in `long`, which `.ci/run` leaves out. The issues that had a test in Go now have one that must pass.
+
+## What the simulator draws
+
+| Where | Features |
+|---|---|
+| Among all random faults, by the counts of the seeds | Doubts and disputes, orders, drills, backups, late uploads, the write front, busy stores, labels, exchanges, the energy of powers and counters, history, and limited tokens |
+| The same, only with small thresholds | Relays |
+| Beside power cuts, moves and a failing bucket | Registers with breaks, facts, and PromQL's windows on the stores |
+| Nowhere, since it has no HTTP | JSON and `consume`, which the fault run has. SQL, which has its own fault test. The access log, and a cold store in parts |
