@@ -126,6 +126,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [check-format-5](check-format-5.md) | What broke where doubts, orders, backups and exchanges meet, and are the changed tests as strict? |
 | [check-sql-and-access](check-sql-and-access.md) | Are SQL, limited tokens and the new marks of energy right, and which eased limits came back? |
 | [check-overload](check-overload.md) | What did clients see of the new door, scheduler, relays, front and plan, and are the changed tests as strict? |
+| [check-release](check-release.md) | What did the last fault runs, seeds and scripts show, is the history of a reading right, and are the changed tests as strict? |
 
 ## Structure
 
