@@ -64,3 +64,21 @@ func TestAPointThatALostRelayStoredIsNeverCalledUnstored(t *testing.T) {
 		}
 	}
 }
+
+func TestAProbeThatIsGivenLittleTimeDoesNotMakeAStoreSilent(t *testing.T) {
+	for timeout, wantSilent := range map[time.Duration]bool{ScoutTime / 4: false, 2 * ScoutTime: true} {
+		err := sim.Run(1, func(w *sim.World) {
+			store, router := w.NewMachine("s").Boot(), w.NewMachine("r00").Boot()
+			rpc.NewEndpoint(store, store.Network()).Handle(rpc.KindProbe, func(*rpc.Request) {})
+			c := New(router, rpc.NewEndpoint(router, router.Network()), withoutControl{relayingView(t)})
+			c.health.note("r01", rpc.KindProbe, nil) // A router that reaches nobody blames nobody.
+			_, _ = c.CallGroup(1, rpc.KindProbe, timeout)
+			if silent := c.SilentStores(); (len(silent) > 0) != wantSilent {
+				t.Errorf("after %v, %v are silent", timeout, silent)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -114,8 +114,10 @@ func (p *Planner) watchFitness(view *cluster.View) {
 		if !byMost && !slices.ContainsFunc(slices.Collect(maps.Keys(blamed.unanswered)), sound) {
 			blamed = new(blame) // only routers that are themselves at fault call it silent
 		}
-		if p.now-s.pressed.last > heardWithin { // It may have stopped, and then its groups choose for themselves.
-			blamed.strikes = 0
+		// A store that is full, or has stood still, answers late. Among many routers that always passes for silence with some.
+		// One that they cannot reach does not stay full, and the groups of one that has stopped choose for themselves.
+		if p.now-s.pressed.last > heardWithin || s.behindAt != 0 && p.now-s.behindAt <= blameFor {
+			peek(p.blamed, node.Addr).strikes = 0
 		}
 		// A call to the cold store that was made during a cut may hang for a good while after it.
 		lacksBucket := bucketWorks && !node.Down && s.coldless.lasted(bucketPatience) && !p.lately(s.returned)
@@ -155,15 +157,11 @@ func (p *Planner) excuseHeldUpStores(view *cluster.View) {
 	}
 }
 
-// provesSilence reports whether so many seconds with no answer show that routers cannot reach a store. One that is full, or has stood
-// still, answers late, and among many routers that always passes for silence with some. One that they cannot reach does not stay full.
+// provesSilence reports whether so many seconds with no answer show that routers cannot reach a store. One that has a backlog
+// answers late, and that may pass for silence.
 func (p *Planner) provesSilence(s *nodeState, strikes int) bool {
-	shaken := p.disturbances.shakenAt != 0 && p.now-p.disturbances.shakenAt < effectTime
-	switch {
-	case s.behindAt != 0 && p.now-s.behindAt <= blameFor:
-		return false
-	case shaken:
-		return strikes >= shakenStrikes
+	if shaken := p.disturbances.shakenAt != 0 && p.now-p.disturbances.shakenAt < effectTime; shaken {
+		return strikes >= shakenStrikes && !s.choked.on
 	}
 	return strikes >= silentStrikes
 }

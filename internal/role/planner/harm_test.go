@@ -348,7 +348,9 @@ func TestAFullStoreThatARouterCallsSilentKeepsItsLeads(t *testing.T) {
 	f.machines["s0004"].speed *= f.machines["s0004"].work / 0.92
 	f.run(2 * time.Second)
 	f.silent = []string{"s0004"}
-	if f.run(20 * time.Second); len(f.changes) > changes {
+	f.run(20 * time.Second)
+	f.silent, f.machines["s0004"].speed = nil, 2*f.machines["s0004"].speed
+	if f.run(10 * time.Second); len(f.changes) > changes {
 		t.Errorf("%+v", f.changes[changes:])
 	}
 }
