@@ -62,12 +62,23 @@ Control added to that. Among 60 routers one always has a second with no answer f
 
 A replica that still leads after a second without a majority, or without running, is now excused for 2 s. Control blames no store that is full, or has stood still, or whose peers have.
 
+Its strikes now lapse meanwhile, and a probe that was given only 90 ms counts as none.
+
 | Seeds 1 to 6 of the census's stall | The 99th percentile of the next 14 s | Seeds that have not recovered by then |
 |---|---|--:|
-| Control's part alone, without the peers | 12, 6.3, 15, 6.9, 13, 8.5 | 4 |
-| **Both** | 2.2, 2.2, 4.1, 14, 1.8, 8.5 | 1 |
+| Control spares a full store | 12, 6.3, 15, 6.9, 13, 8.5 | 4 |
+| And held-up ones; leaders are excused | 2.2, 2.2, 4.1, 14, 1.8, 8.5 | 1 |
+| **And strikes lapse; hurried probes do not count** | 1.8, 10, 6.6, 4.4, 1.8, 3.8 | 0, but seed 7 does not |
 
-In the seed that is left, one store stays full with repeated points, and the leads that it passes on fill the next.
+The last step removed the last of control's needless moves, but its gain is within the noise. In the seeds that are slow, a store on a slow host stays full as a follower, and the repeated points of refused requests keep it so.
+
+## A zone's return
+
+On 180 stores with a front of 25 groups, writes waited up to 4 s when a zone returned. The suspect was again the feeding of members, since three leaders gave way while they sent 30 MB a second.
+But other leaders sent 22 to 43 MB a second in the same 10 s, and their writes hardly slowed. The seven groups that were slow were exactly the seven whose former leader came back with a tail of entries.
+
+Such a tail is [salvaged](../docs/deployment.md#known-losses): its points are offered again, 8,192 to an entry. Their senders had repeated them 30 s before, so they were flushed by then, and each took a read to compare. That was done in the task that applies the log, and live writes waited for up to a second behind each entry.
+The leader now compares them first, as catch-up work on a snapshot, and logs only what it does not find. The cause is inferred from those counters, since no profile covers the moment.
 
 ## What was not kept
 
@@ -76,3 +87,18 @@ In the seed that is left, one store stays full with repeated points, and the lea
 | Upkeep's weight rises over five minutes, and not 20 s | Not built. It would also fall minutes behind heavy readers, on stores whose writes are well |
 | A robbed leader stays until its callers wait | On 180 stores, 365 of 382 leaders that gave way were robbed, most with a delay of under 25 ms in that tick. But in that run writes had a p99 of 45 ms on stores that lost under 10%, 128 ms at 30 to 40%, and 256 above. Built, it took over 10 s to notice stalls of 100 ms. So one handover is cheaper than the spell |
 | A lead counts as four followed groups, and not three | Not built. On separate machines a first lead cost 5 to 48% of a core, and hosts changed their speed within minutes, so no factor fits |
+
+## The guesses from delay that remain
+
+Deleted here are control's three: that a full store, a stalled one or one that missed a short probe cannot be reached. The others were each held against the ledger, which counts only one node's processor.
+
+| Mechanism | What it takes from delay | Why it stays |
+|---|---|---|
+| The beat's pace | Nothing. It counts callers | |
+| The routers' restraint, and their gaps between refused calls | Nothing. They count messages and refusals | |
+| The poster's restraint | A slow commit means that a backlog should rest | The cause may be a disk, a link or a follower's core, and the leader's ledger sees none of those |
+| A copy's rest after a slow sync | The disk is busy | Nothing counts a disk's spare time |
+| The rate of a node's copies, and an answer's window | The link has a queue | Nothing counts a link's. On a full core the first also slows down, which the ledger does too |
+| The ramp for old points | They lengthen a group's calls | A router cannot know what its old points will cost |
+| Members in sync, and giving way for a disk or a link | Callers wait | The same |
+| Starving | Credit binds | Only together with the ledger's count of no spare time |

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -311,6 +313,46 @@ func TestAFormerLeaderWhoseLogIsOnAnotherFileSystemKeepsItsTail(test *testing.T)
 		r.leaveTail(group, r.writer)
 		if g := r.routersView().Groups[group]; g.LossChangedAt != 0 || len(g.Settled) == 0 {
 			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
+		}
+	})
+}
+
+// Comparing them there would hold up live writes.
+func TestATailThatItsSenderHasRepeatedDoesNotPassThroughTheLogAgain(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		group, lines := r.firstGroup(), []line(nil)
+		for i := range 500 {
+			lines = append(lines, line{entry: r.newPoint(fmt.Sprint(r.meters[0], "-", i), r.Now())})
+		}
+		leader := r.leaderOf(group)
+		mend := r.cutWhere(func(from, to *host) bool {
+			return (from == leader || to == leader) && from.Has(cluster.Store) && to.Has(cluster.Store)
+		})
+		r.await("storing the lines under another leader", recoveryLimit, func() error {
+			return r.ask(r.writer, func() error { return r.write(r.writer, lines) })
+		})
+		heir, relogged := r.leaderOf(group), 0
+		third := r.where(func(h *host) bool {
+			return h != leader && h != heir && h.Has(cluster.Store) && h.up() && h.node.Host.Replica(group) != nil
+		})[0]
+		third.machine.StartCensus(func(kind rpc.Kind, body []byte) string {
+			if kind == rpc.KindRaft && len(body) > len(lines) {
+				relogged += len(body)
+			}
+			return ""
+		})
+		mend()
+		r.await("setting the tail aside", recoveryLimit, func() error {
+			if r.nothingAside() == nil {
+				return errors.New("nothing is set aside")
+			}
+			return nil
+		})
+		relogged = 0 // The former leader's own message was still on its way.
+		r.await("salvaging the tail", recoveryLimit, r.nothingAside)
+		if relogged > 0 {
+			test.Errorf("the third member got %d bytes of entries", relogged)
 		}
 	})
 }

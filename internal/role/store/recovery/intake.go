@@ -61,8 +61,7 @@ type intake struct {
 
 // take gives each point its outcome.
 func (in *intake) take() error {
-	encoded, err := entry.EncodePoints(&in.points)
-	if err != nil {
+	if _, err := entry.EncodePoints(&in.points); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed: %v", err)
 	}
 	m, view := in.store.Of(in.replica), in.agent.View()
@@ -73,14 +72,14 @@ func (in *intake) take() error {
 		return in.takeWithoutRoom()
 	}
 	if in.version.Edit() == 0 && slices.ContainsFunc(in.points.Times, func(time int64) bool { return time >= m.engine.Floor() }) {
-		if err := in.takeOpen(encoded); err != nil {
+		if err := in.takeOpen(); err != nil {
 			return err
 		}
 	}
 	if !slices.Contains(in.outcomes, point.TooOld) {
 		return nil
 	}
-	err = in.takeClosed()
+	err := in.takeClosed()
 	if slices.Contains(in.outcomes, point.Unavailable) {
 		m.expect(slices.Min(in.points.Times), offerPatience+view.Settings.LateWindow/salvageRetries)
 	}
@@ -88,18 +87,48 @@ func (in *intake) take() error {
 }
 
 // takeOpen settles the points that the open window takes.
-func (in *intake) takeOpen(encoded []byte) error {
+//
+// Senders have nearly always sent a former leader's last points again, and by now those are flushed. Comparing each takes a read, and
+// within Apply all live writes would wait for that. So the log gets only the points that the group is not found to have.
+// See journal/the-fall.md.
+func (in *intake) takeOpen() error {
+	if err := in.settleOpenRepeats(); err != nil {
+		return err
+	}
+	places := in.unsettled()
+	if len(places) == 0 {
+		return nil
+	}
+	encoded, err := entry.EncodePoints(in.pointsAt(places))
+	if err != nil {
+		return err
+	}
 	answer, err := in.replica.Commit(encoded, commitTimeout)
 	switch {
 	case err != nil:
 		return err
 	case len(answer) == 0:
-		answer = bytes.Repeat([]byte{byte(point.Stored)}, len(in.outcomes)) // or repeats, which count the same here
-	case len(answer) != len(in.outcomes):
+		answer = bytes.Repeat([]byte{byte(point.Stored)}, len(places)) // or repeats, which count the same here
+	case len(answer) != len(places):
 		return rpc.Errorf(rpc.Failed, "the replicas could not make sense of the salvaged batch")
 	}
-	for i, outcome := range answer {
-		in.outcomes[i] = point.Outcome(outcome)
+	for n, outcome := range answer {
+		in.outcomes[places[n]] = point.Outcome(outcome)
+	}
+	return nil
+}
+
+func (in *intake) settleOpenRepeats() error {
+	m, snap, err := in.store.Current(in.replica, commitTimeout)
+	if err != nil {
+		return err
+	}
+	defer snap.Release()
+	canTell := !m.Searching(snap.Catalog()) && in.recognize(snap) == nil
+	for i, outcome := range in.outcomes {
+		if !canTell || outcome != point.Repeat || in.points.Times[i] < snap.Floor() {
+			in.outcomes[i] = point.TooOld
+		}
 	}
 	return nil
 }
@@ -141,13 +170,17 @@ func (in *intake) unsettled() (places []int) {
 	return places
 }
 
+func (in *intake) pointsAt(places []int) *batch.Points {
+	some := &batch.Points{Fields: in.points.Fields}
+	for _, i := range places {
+		some.Add(in.points.Partitions[i], in.points.Meter(i), in.points.Times[i], in.points.ValuesOf(i))
+	}
+	return some
+}
+
 // post stores the points at some places in an annex.
 func (in *intake) post(m *Replica, places []int) error {
-	closed := batch.Points{Fields: in.points.Fields}
-	for _, i := range places {
-		closed.Add(in.points.Partitions[i], in.points.Meter(i), in.points.Times[i], in.points.ValuesOf(i))
-	}
-	outcomes, err := m.storeLate(&closed, in.version, false)
+	outcomes, err := m.storeLate(in.pointsAt(places), in.version, false)
 	for n := 0; err == nil && n < len(places); n++ {
 		in.outcomes[places[n]] = outcomes[n]
 	}
