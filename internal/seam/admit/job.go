@@ -23,6 +23,8 @@ const (
 	// A long read falls back in its queue by aging times the time that it has had, so short ones pass long ones. It falls back by
 	// maxHandicap at most, so however many new ones come, it gets a slice that often.
 	aging, maxHandicap = 20, time.Second
+	// A Job at leisure rests for leisureFactor times as long as it has run, after each leisureStint.
+	leisureFactor, leisureStint = 7, 4 * slice
 )
 
 // Job is one piece of work of one task. A nil Job is valid, and never waits.
@@ -36,6 +38,9 @@ type Job struct {
 	queued     time.Duration // how long it has waited for slices
 	away       time.Duration // and how long aside
 	signal     sched.Signal
+
+	unhurried func() bool   // see TakeItsTime
+	rested    time.Duration // how much of ran it has rested for
 
 	// These describe its present slice.
 	since      time.Duration // when that began, or the wait for it
@@ -88,6 +93,9 @@ func (j *Job) Yield() {
 	if now-j.since < slice {
 		return
 	}
+	if j.restIfAtLeisure(now) {
+		return
+	}
 	used := j.used(now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -95,6 +103,28 @@ func (j *Job) Yield() {
 		s.endSlice(j, used, now)
 		s.await(j, now)
 	}
+}
+
+// TakeItsTime keeps a long duty to a small part of one core, in the first half of its time and while unhurried reports true.
+// A Scheduler knows only the live work of its own process. Duties that fall due in all groups at once would fill the cores that it shares
+// with others, whose writes would then wait for the kernel's turns.
+func (j *Job) TakeItsTime(unhurried func() bool) {
+	if j != nil {
+		j.unhurried = unhurried
+	}
+}
+
+// restIfAtLeisure reports whether it has rested, and so begun a new slice.
+func (j *Job) restIfAtLeisure(now time.Duration) bool {
+	stint := j.ran - j.rested
+	if j.unhurried == nil || j.aside || stint < leisureStint {
+		return false
+	}
+	if j.rested = j.ran; now-j.begun > (j.due-j.begun)/2 || !j.unhurried() {
+		return false
+	}
+	j.Aside(func() { sched.Sleep(j.scheduler.rt, min(leisureFactor*stint, longestWait)) })
+	return true
 }
 
 // Aside runs a wait for a peer, a disk or the cold store. Other Jobs may have the core meanwhile.

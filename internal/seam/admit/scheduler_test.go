@@ -455,3 +455,25 @@ func TestAJobHasRunOnlyForItsOwnSlicesAndCharges(t *testing.T) {
 		c.w.Sleep(2 * time.Second)
 	})
 }
+
+func TestAJobThatTakesItsTimeRestsUntilItIsHurriedOrHalfItsTimeHasGone(t *testing.T) {
+	for _, hurry := range []func(*core, *bool){
+		func(_ *core, hurried *bool) { *hurried = true },
+		func(c *core, _ *bool) { c.w.Sleep(time.Second) },
+	} {
+		onCore(t, 0, func(c *core) {
+			hurried := false
+			c.p.Go(func() {
+				j := c.Begin(admit.Upkeep, 8*time.Second)
+				for j.TakeItsTime(func() bool { return !hurried }); ; j.Yield() {
+					c.p.Charge(step)
+				}
+			})
+			before, _ := c.shares()
+			hurry(c, &hurried)
+			if after, _ := c.shares(); !near(before[admit.Upkeep], 0.14) || !near(after[admit.Upkeep], 1) {
+				t.Errorf("it took %.2f of the core at first, and then %.2f", before[admit.Upkeep], after[admit.Upkeep])
+			}
+		})
+	}
+}

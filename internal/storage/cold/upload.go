@@ -244,6 +244,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 	names := new(objstore.NewNames)
 	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) error {
 		l.New = names
+		k.ease(l, edit)
 		return upload(l, k.nameOf(edit.Intent, until))
 	})
 	if names.Settled() {
@@ -259,7 +260,10 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 	}
 	// Another bucket may also have come and gone, taking some of the objects with it, so they are read back only now.
 	for _, s := range edit.NewSegments() {
-		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return k.readBack(l, edit.Kind, s) })
+		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error {
+			k.ease(l, edit)
+			return k.readBack(l, edit.Kind, s)
+		})
 		if err := errors.Join(err, k.intentStands()); err != nil {
 			return err
 		}
@@ -268,6 +272,14 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 		return catalog.ErrOvertaken // The retention was lengthened during the upload.
 	}
 	return k.edit(*edit)
+}
+
+// ease spreads a handover or a join over its time, unless an import or a further handover waits for it.
+func (k *Keeper) ease(l *objstore.Labour, edit *catalog.Edit) {
+	routine := edit.Kind == catalog.HandOver || edit.Kind == catalog.Join
+	if routine && k.uploadPatience() >= time.Minute {
+		l.Job.TakeItsTime(func() bool { return !k.importer.Importing() && max(edit.To, k.catalog.HotFrom()) >= k.dueBelow() })
+	}
 }
 
 // nameOf returns the name of an object of some time that is uploaded under an intent.
