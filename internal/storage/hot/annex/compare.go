@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -51,9 +50,6 @@ type Batch struct {
 // shut is TooOld, and one that lacks a claim which it needs is Unavailable. It returns the posting that makes the Stored ones true, or nil if
 // there are none. The outcomes hold once that has taken effect or, if there is none, once all the postings ahead have.
 func (g Closed) Compare(b Batch) (*entry.Posting, error) {
-	if !slices.ContainsFunc(b.Origins, func(o Origin) bool { return o != Origin{} }) {
-		b.Origins = nil // They would be read out of order.
-	}
 	places := make([]int32, 0, b.Points.Len())
 	for i, time := range b.Points.Times {
 		switch {
@@ -71,7 +67,6 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	// A later row of a point stands for the earlier ones. So it needs a column for each of their fields, and the sources are in order of posting.
 	expected, files := g.after(b.Ahead)
 	c := newComparison(b.Points, places, max(g.Fields, b.Points.Fields, mostFields(files)), b.Job)
-	defer c.release()
 	sources, known := slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
 	known.follow(expected)
 	for _, f := range files {
@@ -134,25 +129,16 @@ type comparison struct {
 	seenBelow []int64       // by meter, that of its vacancy before this batch
 }
 
-// A backlog makes one comparison after another, each of a few megabytes. Fresh memory would have to be cleared, and miss the cache.
-var comparisons = sync.Pool{New: func() any { return &comparison{points: new(batch.Points)} }}
-
-// release ends the use of c.
-func (c *comparison) release() {
-	clear(c.meters)
-	comparisons.Put(c)
-}
-
 func newComparison(all *batch.Points, places []int32, fields int, job *admit.Job) *comparison {
 	sortPlaces(all, places)
 	job.Yield()
-	c := comparisons.Get().(*comparison)
-	points := c.points
-	pickPoints(points, all, places)
-	c.fields, c.job, c.places = fields, job, places
-	c.meters, c.hashes, c.starts, c.firsts, c.times, c.under = c.meters[:0], c.hashes[:0], c.starts[:0], c.firsts[:0], c.times[:0], c.under[:0]
+	points := pickPoints(all, places)
+	c := &comparison{points: points, fields: fields, job: job, places: places}
+	most := len(places) + 1
+	c.meters, c.hashes, c.starts, c.firsts = make([]string, 0, most), make([]uint64, 0, most), make([]int, 0, most), make([]int, 0, most)
+	c.times, c.under = make([]int64, 0, most), make([]uint32, 0, most)
 	// The vacancies read the meters in order of arrival, so their ids stay in that order.
-	ids, idEnds := string(all.IDs), pick(nil, all.IDEnds, places)
+	ids, idEnds := string(all.IDs), pick(all.IDEnds, places)
 	for at, time := range points.Times {
 		if id := points.Meter(at); at == 0 || !bytes.Equal(id, points.Meter(at-1)) {
 			end := int(idEnds[at])
@@ -163,11 +149,8 @@ func newComparison(all *batch.Points, places []int32, fields int, job *admit.Job
 		}
 		c.times, c.under = append(c.times, time), append(c.under, points.Partitions[at])
 	}
-	c.starts, c.firsts = append(c.starts, len(c.times)), append(c.firsts, len(places))
-	c.stored = slices.Grow(c.stored[:0], len(c.times)*fields)[:len(c.times)*fields]
-	for i := range c.stored {
-		c.stored[i] = point.Missing
-	}
+	c.starts, c.stored = append(c.starts, len(c.times)), slices.Repeat([]point.Value{point.Missing}, len(c.times)*fields)
+	c.firsts = append(c.firsts, len(places))
 	return c
 }
 
@@ -196,7 +179,10 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 	if 2*len(c.meters) > len(c.times) {
 		w.file.WithoutTotals() // Its rows are mostly lone, and such rows seldom share enough cells.
 	}
-	changes := recorder{given: b.History}
+	origins, changes := make([]Origin, len(c.places)), recorder{given: b.History}
+	for at, i := range c.places {
+		origins[at] = b.origin(int(i))
+	}
 	for m := range c.meters {
 		at := c.firsts[m]
 		id := c.points.Meter(at)
@@ -209,7 +195,7 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 			changed := false
 			for ; at < c.firsts[m+1] && c.points.Times[at] == c.times[n]; at++ {
 				var outcome point.Outcome
-				if origin := b.origin(int(c.places[at])); origin.History == 0 {
+				if origin := origins[at]; origin.History == 0 {
 					outcome = state.take(row, c.points.ValuesOf(at), origin)
 				} else {
 					outcome = changes.take(&state, trail.Position{Meter: c.meters[m], Time: c.times[n]}, row, c.points.ValuesOf(at), origin)

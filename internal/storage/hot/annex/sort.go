@@ -3,7 +3,6 @@ package annex
 import (
 	"bytes"
 	"math/bits"
-	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -105,24 +104,23 @@ func (s *sorter) sort(keys []sortKey) {
 
 // pickPoints copies the points at some places, in that order. The cache misses of these short loops overlap, so they cost less than
 // one miss after another in the long loops that follow.
-func pickPoints(picked, all *batch.Points, places []int32) {
-	picked.Reset(all.Fields)
-	picked.Extend(len(places), len(all.IDs))
-	pick(picked.Partitions, all.Partitions, places)
-	pick(picked.Times, all.Times, places)
-	for at, i := range places {
-		copy(picked.ValuesOf(at), all.ValuesOf(int(i)))
+func pickPoints(all *batch.Points, places []int32) *batch.Points {
+	picked := &batch.Points{
+		Fields: all.Fields, Partitions: pick(all.Partitions, places), Times: pick(all.Times, places),
+		Values: make([]point.Value, 0, len(places)*all.Fields), IDs: make([]byte, 0, len(all.IDs)), IDEnds: make([]uint32, len(places)),
 	}
-	picked.IDs = picked.IDs[:0]
+	for _, i := range places {
+		picked.Values = append(picked.Values, all.ValuesOf(int(i))...)
+	}
 	for at, i := range places {
 		picked.IDs = append(picked.IDs, all.Meter(int(i))...)
 		picked.IDEnds[at] = uint32(len(picked.IDs))
 	}
+	return picked
 }
 
-// pick returns the items at some places, in the memory of picked if that has room.
-func pick[T any](picked, all []T, places []int32) []T {
-	picked = slices.Grow(picked[:0], len(places))[:len(places)]
+func pick[T any](all []T, places []int32) []T {
+	picked := make([]T, len(places))
 	for at, i := range places {
 		picked[at] = all[i]
 	}
