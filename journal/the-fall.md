@@ -44,6 +44,14 @@ Repair added a little. Its three copies went to the first stores by name, one of
 | A dead store's replicas go to the less busy of two equal stores | |
 
 The simulator shows the same fall with 12 stores, of which two cost 1.7 times as much, and 18 routers with patient senders. Each lead brings upkeep for a quarter of a core, and one store is away for 25 s. The least credit was divided by 60, to suit the weight of the points.
+The census has that scene:
+
+```sh
+go test ./internal/sim/trial -run 'TestCensus$' -census.stores 12 -census.routers 18 -census.requests 40 -census.points 36 -census.weight 80 \
+  -census.lump 1048576 -census.packet 220us -census.senders 720 -census.stock -census.patient -census.stolen 0.2 -census.queries 300 \
+  -census.slowhosts 1.7 -census.upkeep 0.25 -census.warm 10 -census.scenes kill -census.length 25
+```
+
 These are the 99th percentiles of the waits over the 50 s from the kill, in seconds.
 
 | Seed | 1 | 2 | 3 | 4 | 5 | 6 |

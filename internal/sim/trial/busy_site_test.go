@@ -45,6 +45,9 @@ type busyPlan struct {
 	stolen float64
 	// burst, if set, is the mean length of the times that it loses.
 	burst time.Duration
+	// slowHosts, if set, is how many times as much work costs on one store in six. upkeep is then the share of a core that each lead
+	// needs for that class.
+	slowHosts, upkeep float64
 }
 
 // busySite is a cluster under load, whose machines keep a census.
@@ -92,6 +95,9 @@ func newBusySite(w *sim.World, plan busyPlan, log io.Writer) *busySite {
 			core.Costs, core.Stolen = b.costs(h), plan.stolen*(0.25+0.75*draw*draw)
 			core.Burst = cmp.Or(plan.burst, core.Burst)
 		}
+	}
+	if plan.slowHosts > 0 {
+		b.makeStoresUneven()
 	}
 	b.startLoad()
 	return b
