@@ -94,6 +94,39 @@ The list of falls for each block was not built, because it does not remove the c
 
 A store could remember which meters it has found sound. That would help a dashboard and flatter this tool, which repeats its questions, but not a bill, and a late point would have to undo it. **The goal stays missed for totals:** see [the benchmarks](../docs/benchmarks.md#energy).
 
+### A third attempt
+
+Profiles of a fleet's cold time showed two costs that the rule does not need. These are single runs of the fleet of 4,000, in ms, on two cores.
+
+| Change | A cold day | 27 cold days |
+|---|--:|--:|
+| Before | 366 | 3,442 |
+| A chunk whose rows have one reading each gives a column of them, and no flows. A power gains too | 219 | 2,772 |
+| A run with no break is counted up to the guard and 26 hours from its ends. It had kept 768 steps and four days at each end for the router | 208 | 1,526 |
+
+The first version took a row with no value for one with a single reading, through the precedence of `^` and `|`. Two tests of meters that lack a field found that.
+
+These are three alternating runs on two cores of a busy machine, built without the profile.
+
+| Register | `c330190e`, feeder | `f77ef1f8` | `c330190e`, fleet | `f77ef1f8` |
+|---|--:|--:|--:|--:|
+| 400 meters every 15 s: the last hours | 4.5 to 5.6 | **18 to 21** | 17 to 19 | **58 to 65** |
+| An hour, two days ago | 4.2 to 5.0 | **29 to 40** | 16 to 19 | **87 to 129** |
+| A hot day | 24 to 27 | **36 to 54** | 91 to 101 | **118 to 162** |
+| A cold day | 31 to 42 | **37 to 77** | 110 to 125 | 98 to 182 |
+| 4,000 every 15 minutes: the last hours | 2.4 to 2.7 | 2.6 to 3.1 | 19 to 25 | **34 to 38** |
+| An hour, two days ago | 2.1 to 3.0 | **5.9 to 7.0** | 23 to 27 | **60 to 62** |
+| A hot day | 2.9 to 4.3 | **7.0 to 8.9** | 43 to 58 | **97 to 109** |
+| A cold day | 9 to 15 | **26 to 31** | 151 to 206 | **216 to 267** |
+| 27 cold days | 86 to 103 | **192 to 252** | 2,079 to 2,744 | 1,347 to 2,143 |
+
+The power of the 4,000 now takes 78 to 90 ms for a cold day against 133 to 156, and 625 to 868 for the month against 1,513 to 1,923. That of the 400 takes 82 to 118 for a cold day, against 68 to 89.
+
+**The goal stays missed.** Two things bind, and both come from answers that `c330190e` got wrong.
+
+- An hour's answer depends on 53 hours of readings. Each costs about 19 ns, of which three fifths are reading and decoding. Only an index of falls would remove that, with the troubles above.
+- The search for silent meters lists the chosen ones twice, which is 3 to 35% of a past range's time. For a feeder it also makes three calls in turn of one. Where labels choose the meters, the first listing could name those that it has not heard, and mostly spare the second. That might give a sixth, and was not built.
+
 ## Energy without the first group
 
 That group names the files of facts and exchanges, so every query of energy waited while it had no majority, even in a cluster that had none. Answering with a mark would have billed across unknown exchanges.

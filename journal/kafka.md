@@ -41,8 +41,21 @@ The library's decoder checked each reading, and a second pass took it apart. Usu
 | One reading each | 0.51, 0.46, 0.50 | **0.86, 0.88, 0.83** |
 | 100 readings each | 0.90, 0.79, 0.85 | 1.68, 1.77, 1.75 |
 
-Single readings still miss the goal. About 0.8 µs of each record is the Kafka client's, the broker's and the garbage collector's, as for a line.
+Single readings still missed the goal. About 0.8 µs of each record was the Kafka client's, the broker's and the garbage collector's, as for a line.
 The first version worked out the unit's zeros once for each converter. Routers pool converters across requests of different precision, so that would have misplaced points. It was found by reading the callers, before it ran.
+
+Much of the client's time was waiting for memory. A fetch of 4 MiB a partition unpacked to several times that, and the client passes over its records more than once. These are three runs of each, beside the unchanged program on another core.
+
+| Change | Million readings a second, one in each record of JSON | Unchanged | Verdict |
+|---|---|---|---|
+| The converter stores no pointer for each reading | 0.73 to 0.85 | 0.75 to 0.85 | No gain |
+| The client's pools for records and unpacked bytes | 0.76 to 0.87 | 0.82 to 0.84 | No gain |
+| `GOGC=300` | 0.77 to 0.88 | The same | No gain |
+| Fetches of 1 MiB a partition, with the first change | 0.78 to 0.88 | 0.75 to 0.85 | Little |
+| Of 256 KiB | 0.92 to 1.03 | The same | Rejected: records that are not compressed would fill only a quarter of a request, and a partition has one in flight |
+| As much as unpacks to one request, going by the last batch | **0.97, 1.08, 1.12** | 0.83, 0.84, 0.88 | Kept. Lines went from 1.17 to 1.47 up to 1.53 to 1.68, and large records stayed as they were |
+
+On a machine whose other cores were all busy, the last gave 0.59 to 0.85 against 0.61 to 0.66. So the goal is met only narrowly. Only kfake was tried, which is no test of how a real broker fills a small fetch.
 
 ## Tests that went
 

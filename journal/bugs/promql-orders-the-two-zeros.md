@@ -52,4 +52,5 @@ Batches gave their series by labels, where the fold assumed the order of meters.
 | A rule that needs no order, in the stores' tallies and in a function around the engine's operand (`ties.go`) | Chosen. The lowest meter wins a tie, then 0, then the lowest labels. A quantile over both zeros takes all for 0 |
 
 `TestTiesAreBrokenAlikeHoweverAQueryIsEvaluated` fails on every run without it. The randomized test now lets Prometheus give either zero in any quantile, and where one meter has several series, since Prometheus then follows its storage's order.
-In return it demands the same sign from all three ways of evaluation, which it did not before. A `topk` whose count is not a constant still takes any of the series that tie.
+In return it demands the same sign from all three ways of evaluation, which it did not before. Fresh seeds then found that the router's fold of an ungrouped `min` had no meter to go by, since it makes no labels for that.
+A `topk` whose count is not a constant still takes any of the series that tie.
