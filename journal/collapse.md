@@ -76,7 +76,7 @@ With the leaders' load at hand, routers that have relays call in every beat whil
 ## Answers after 4 s
 
 I timed each stage of the late answers, with seven processes on two cores and a flood. The router gave up within 0.2 s of its deadline. But a body had lain unread for up to 0.8 s before that clock began, and the answer then waited up to 0.45 s for a core.
-So the clock now starts when the body may have been there, and a router whose beats are late takes three times that delay off too. No margin can cover every stall.
+So the clock now starts when the body may have been there, and a router whose beats are late takes three times that delay off too. That was [not enough](door.md#answers-after-4-s).
 
 ## What is left
 

@@ -129,6 +129,48 @@ These are for a request of 5,000 points, with regional and then scattered ids.
 On such a machine gzip gains nothing, and zstd saves about 300 ns of 1,400. Routers already took it, so the Go client and the commands now send it on request. Snappy would save about as much, and be a new encoding for the routers.
 It is off by default, since over loopback a byte costs under 1 ns.
 
+### Messages
+
+With relays a router sends about as many frames in each step, however few points they carry. Among many routers it now sends in every second beat from when it has under 30% of its time to spare, until it has 50%.
+Beyond 56 groups the long step had been ruled out altogether, by a rule from before relays, which also counted groups that a write front had left.
+
+These are single runs of the census, with 66 stores, 18 routers and large scattered requests.
+
+| A packet costs | Code | Thousand points/s, of 325 | Routers busy | Their packets a second | Wait: half; 99% |
+|---|---|--:|--:|--:|--:|
+| 0.16 ms | Before | All | 70% | 1,839 | 138; 245 ms |
+| | Now | All | 64% | 1,646 | 137; 254 ms |
+| 0.24 ms | Before | 199 | 99% | 2,174 | 2.05; 3.85 s |
+| | Now | All | 62% | 1,311 | 161; 255 ms |
+
+Each beat also visited both lanes of every group that the cluster had ever had. It now visits those that have had points within 4 s. I did not time that.
+
+Two more savings were worked out from the machines' counters, and not built:
+
+- With regional ids a router calls a group in one beat of ten, so its relayed calls share few frames. Direct calls would save about 7% of its core. But routers tell by relayed calls that they are many, and without that they leave the beat.
+- With 180 groups a router sent 2,400 frames a second, where 1,175 would do. Probably relays pass on the calls of late mates by themselves. Holding those back would add to the waits, and the routers were half idle.
+
+## Answers after 4 s
+
+The flood of `write-is-answered-late-under-a-flood-and-faults.py` ran with routers that logged the stages of each answer that took over 3.75 s by the kernel's own count, `TCP_INFO`.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Large bodies lay unread | Up to 3.1 s, of which the router counted 1.2 at most. A round read 1 MB, and then waited for a core | The time counts from the kernel's last byte. A round reads 16 MB of overdue bodies |
+| Requests lay in the queue of a port that was starting | Nothing counted that | The same |
+| The router became late after a write had come | Its margin was fixed on arrival. Four later steps each waited 100 to 250 ms for a core | The margin applies when the write is given up, and is 0.4 s at least on full cores |
+| The answer waited for control, and for a goroutine | Up to 0.56 and 0.23 s | One that is due waits for neither |
+| The load stood still itself | It recorded 4.0 to 4.5 s on both routers at once, where they had taken 3.8 | `faultrun` asks the kernel too |
+
+Before these fixes a run had 230 answers over 3.75 s by the routers' count, and some 30 over 4 s with no pause to blame, up to 4.95 s. With all of them, three runs had 2, 0 and 0, and the longest took 3.94 s.
+**But the script still failed in two of those three,** on a machine that other work kept full. The load itself was seconds behind. It read some answers after their router had been killed, when its kernel no longer says when they came.
+Others came on connections that had resent a packet, where it counts from its first byte. I did not trace each, so the issue stays open.
+
+**Health in a flood** had been wrong three times in one run, whose record is gone. By the code, a round of probes that times out is followed at once by another, and a tenth of a second with no refusal then ended `writes_refused` for 6 s.
+That now takes a whole round. No flood since has shown the fault, but neither did two on the earlier code.
+
+**Forms of over 8 KiB** had no floor in the queries' memory, and gave up after 2 s even while others moved. They now wait in turn, as queries do. My first floor, a fifth, left no room for any large form beside the answers' floors.
+
 ## What went, and what remains
 
 Gone are the lanes' queues, orders and refusals, backfill's widening, outflow and backlog test, the senders' table and spare points, the delayed refusals, and the leader's count of what is in flight.

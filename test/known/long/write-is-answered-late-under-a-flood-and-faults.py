@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Seven processes share two cores, 600 connections flood them, and faults follow each other. A few 503s come up to 0.5 s after the promised 4 s.
+"""Seven processes share two cores, 600 connections flood them, and faults follow each other. A few answers are recorded after the promised 4 s.
 
-The cause is not traced. Ten came at one moment from both routers, so the program that makes the load may have stood still too.
+By their own count the routers take less. The program that makes the load is short of time too, and cannot always tell its own delay apart: see journal/door.md.
 It is a race, and needs 4 quiet CPUs. With TRIGGER=0 there is no flood.
 """
 from rig import *
