@@ -266,6 +266,7 @@ func (a *Agent) serveView(r *rpc.Request) ([]byte, error) {
 		_ = a.Pull(r.From, pullTimeout) // the next poll tries again
 		a.pulling.Store(false)
 	}
+	a.learnFromPoller(r.From, req.Have)
 	view := a.Await(req.Wait, func(v *cluster.View) bool {
 		return v.Revision > req.Have.Revision || v.Revision == req.Have.Revision && v.Clock.Horizon > req.Horizon
 	})
@@ -273,6 +274,19 @@ func (a *Agent) serveView(r *rpc.Request) ([]byte, error) {
 	stored := !a.pulsed
 	a.adoptMu.Unlock()
 	return a.answers.encode(view, answerKey{req.Have, a.site(), req.Have.Cluster == "" && a.expects(view, r.From, req.From), stored, a.Following()})
+}
+
+// learnFromPoller pulls a poller's newer view while control is silent. A node that was away, or is on an old disk, may never have
+// heard of the only members that are left to ask, and they can elect no leader without it.
+func (a *Agent) learnFromPoller(addr string, has cluster.Position) {
+	view := a.View()
+	newer := view.Formed() && has.Cluster == view.Cluster && has.Incarnation == view.Incarnation && has.Revision > view.Revision
+	if newer && a.Overdue() && a.pulling.CompareAndSwap(false, true) {
+		a.Runtime.Go(func() {
+			defer a.pulling.Store(false)
+			_ = a.Pull(addr, freshTimeout) // the next poll tries again
+		})
+	}
 }
 
 // followLoop keeps the view fresh. It polls the node's deputy, or else one control member for as

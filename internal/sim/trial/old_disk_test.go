@@ -238,3 +238,25 @@ func (s *site) noLossDeclared() error {
 	}
 	return nil
 }
+
+// The two have never heard of the third's successor, and the third is gone.
+func TestAnOldDiskAndANodeThatWasAwayFindTheSuccessorOfTheirThird(test *testing.T) {
+	play(test, witnessLayouts["no witness"], func(t *trial) {
+		old, replaced, away := t.hosts[0], t.hosts[1], t.hosts[2]
+		t.awaitRecords()
+		t.await("a first write", recoveryLimit, t.writeEverywhere)
+		image := old.machine.Disk.Copy()
+		t.takeDown(away, true)
+		successor := t.addHost(replaced.Zone, replaced.Roles...)
+		t.await("retiring "+replaced.Name, recoveryLimit, func() error { return t.askToRetire(replaced) })
+		t.lose(replaced)
+		t.await("a later write", recoveryLimit, func() error { return t.send(successor, t.liveLines()) })
+
+		t.takeDown(old, true)
+		old.machine.Disk.Restore(image)
+		t.restart([]*host{successor}, time.Second)
+		old.keptDown--
+		away.keptDown--
+		t.requireAllServed()
+	})
+}
