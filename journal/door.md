@@ -162,7 +162,7 @@ The flood of `write-is-answered-late-under-a-flood-and-faults.py` ran with route
 | The answer waited for control, and for a goroutine | Up to 0.56 and 0.23 s | One that is due waits for neither |
 | The load stood still itself | It recorded 4.0 to 4.5 s on both routers at once, where they had taken 3.8 | `faultrun` asks the kernel too |
 
-Before these fixes a run had 230 answers over 3.75 s by the routers' count, and some 30 over 4 s with no pause to blame, up to 4.95 s. With all of them, three runs had 2, 0 and 0, and the longest took 3.94 s.
+Before these fixes a run had 230 answers over 3.75 s by the routers' count, and 43 over 4 s with no pause to blame, up to 5.0 s. With all of them, three runs had 2, 0 and 0, and the longest took 3.94 s.
 **But the script still failed in two of those three,** on a machine that other work kept full. The load itself was seconds behind. It read some answers after their router had been killed, when its kernel no longer says when they came.
 Others came on connections that had resent a packet, where it counts from its first byte. I did not trace each, so the issue stays open.
 

@@ -45,6 +45,7 @@ func TestTheTimeToAnswerRunsWhileARequestLiesInTheKernel(t *testing.T) {
 				time.Sleep(timeout)
 				return rpc.Errorf(rpc.Unavailable, "no answer")
 			}
+			stalls.Store(false) // Each new connection reads it, and so sees the hook.
 			w := r.connect()
 			w.post("", "", r.line("a"), http.StatusNoContent, "")
 			silent.Store(true)
