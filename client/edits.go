@@ -23,6 +23,9 @@ type Edit struct {
 	Meters []string  `json:"meters,omitempty"`
 	From   time.Time `json:"from,omitzero"`
 	To     time.Time `json:"to,omitzero"`
+	// Shelved is set if an old delete's Meters are left out, until FillMeters. MeterCount then says how many they are.
+	Shelved    bool `json:"shelved,omitempty"`
+	MeterCount int  `json:"meter_count,omitempty"`
 	// Restores is set for a replace that may undo the deletes up to that number.
 	Restores uint64 `json:"restores,omitempty"`
 	State    string `json:"state"` // running, purging, done or failed
@@ -67,4 +70,26 @@ func (c *Client) Edits(ctx context.Context) ([]Edit, error) {
 	var answer struct{ Edits []Edit }
 	err := c.Call(ctx, http.MethodGet, "/v1/edits", nil, &answer)
 	return answer.Edits, err
+}
+
+// FillMeters gives each Shelved one among some edits its Meters. One that has expired meanwhile gets none.
+func (c *Client) FillMeters(ctx context.Context, edits []Edit) error {
+	lists := map[uint64][]string{}
+	for i := range edits {
+		e := &edits[i]
+		if !e.Shelved {
+			continue
+		}
+		if lists[e.Number] == nil {
+			var answer struct{ Edits []Edit }
+			if err := c.Call(ctx, http.MethodGet, fmt.Sprint("/v1/edits?meters_of=", e.Number), nil, &answer); err != nil {
+				return err
+			}
+			for _, listed := range answer.Edits {
+				lists[listed.Number] = listed.Meters
+			}
+		}
+		e.Meters, e.Shelved, e.MeterCount = lists[e.Number], false, 0
+	}
+	return nil
 }

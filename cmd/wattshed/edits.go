@@ -103,13 +103,17 @@ func describeDeletion(d client.Deletion) string {
 	if len(d.Meters) > shown {
 		text += fmt.Sprintf(" and %d more", len(d.Meters)-shown)
 	}
-	if d.From.After(time.Unix(0, 0)) {
-		text += " from " + formatInstant(d.From)
+	return text + describeSpan(d.From, d.To)
+}
+
+func describeSpan(from, to time.Time) (text string) {
+	if from.After(time.Unix(0, 0)) {
+		text = " from " + formatInstant(from)
 	}
-	if d.To.IsZero() {
+	if to.IsZero() {
 		return text + " up to the present"
 	}
-	return text + " until " + formatInstant(d.To)
+	return text + " until " + formatInstant(to)
 }
 
 func newEditsCommand() *cobra.Command {
@@ -124,6 +128,9 @@ func newEditsCommand() *cobra.Command {
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		edits, err := c.Edits(cmd.Context())
+		if whole, _ := cmd.Flags().GetBool("json"); whole && err == nil {
+			err = c.FillMeters(cmd.Context(), edits)
+		}
 		if err != nil {
 			return err
 		}
@@ -137,6 +144,9 @@ func describeEdits(out io.Writer, edits []client.Edit) {
 		var details []string
 		if len(e.Meters) > 0 {
 			details = append(details, describeDeletion(client.Deletion{Meters: e.Meters, From: e.From, To: e.To}))
+		}
+		if e.Shelved {
+			details = append(details, "meters that --json lists"+describeSpan(e.From, e.To))
 		}
 		if e.Reason != e.Detail {
 			details = append(details, "reason "+strconv.Quote(e.Reason))

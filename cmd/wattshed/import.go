@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,7 +139,7 @@ func (r *importRun) sortAll(ctx context.Context) error {
 	if err := r.readAll(early.counting(r.restoration.counting(r.spool.Add))); err != nil {
 		return err
 	}
-	if err := r.csv.options.Spare.Err(); err != nil {
+	if err := cmp.Or(r.restoration.failure, r.csv.options.Spare.Err()); err != nil {
 		return err
 	}
 	early.tellOfRows(r.cmd)

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -19,6 +21,10 @@ type restoration struct {
 	// erased is the time of the deletes up to the edit seen. consent is that number once they may be undone, and until then 0.
 	erased        bulkimport.Erased
 	seen, consent uint64
+	// Shelved deletes may have millions of meters, so unshelve adds those only for a row before shelvedUntil. failure is its error.
+	shelvedUntil int64
+	unshelve     func()
+	failure      error
 
 	// So many rows lie in that time. They are of the meters, of which first came first.
 	rows   int
@@ -28,15 +34,27 @@ type restoration struct {
 
 func (r *restoration) lookUp(ctx context.Context, api *client.Client) error {
 	edits, err := api.Edits(ctx)
-	if r.erased, r.meters = bulkimport.ErasedBy(edits), map[string]bool{}; len(edits) > 0 {
-		r.seen = edits[len(edits)-1].Number
+	r.erased, r.meters = bulkimport.Erased{}, map[string]bool{}
+	r.erased.Add(edits)
+	for _, e := range edits {
+		if r.seen = e.Number; e.Shelved {
+			r.shelvedUntil = max(r.shelvedUntil, e.To.UnixNano())
+		}
 	}
+	shelved := slices.DeleteFunc(edits, func(e client.Edit) bool { return !e.Shelved })
+	r.unshelve = sync.OnceFunc(func() {
+		r.failure = api.FillMeters(ctx, shelved)
+		r.erased.Add(shelved)
+	})
 	return err
 }
 
 // counting returns a Row that counts the erased ones, and passes all on.
 func (r *restoration) counting(take importer.Row) importer.Row {
 	return func(meter []byte, time int64, fields point.FieldSet, values []point.Value, tag int) {
+		if r.shelvedUntil > 0 && time < r.shelvedUntil {
+			r.unshelve()
+		}
 		if take(meter, time, fields, values, tag); !r.erased.Has(meter, time) {
 			return
 		}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -51,6 +52,19 @@ type EditRequest struct {
 // ConcernsErasure reports whether the edit is a delete, or may undo one. Only an admin may ask for that.
 func (r *EditRequest) ConcernsErasure() bool { return r.Kind == EditDelete || r.Restores != 0 }
 
+// VolumeName names a volume of the shelf, which has the meters of some deletes.
+type VolumeName uint64
+
+func (n VolumeName) String() string { return fmt.Sprintf("%016x", uint64(n)) }
+
+// Shelved stands for the meters of a delete once they have left the view.
+type Shelved struct {
+	Volume VolumeName `json:"volume,string"`
+	Meters int        `json:"meters"`
+	// Digest is a hash of them, by which a repeat of the request is known.
+	Digest uint64 `json:"digest,string"`
+}
+
 // Edit is the record of an import, a replace or a delete. Its Meters are sorted and distinct.
 type Edit struct {
 	EditRequest
@@ -66,6 +80,8 @@ type Edit struct {
 	Guarded bool `json:"guarded,omitempty"`
 	// KeepsHistory is set for an import or a replace that began from FormatHistory on.
 	KeepsHistory bool `json:"keeps_history,omitempty"`
+	// Shelved is set, from FormatShelf on, in the place of Meters.
+	Shelved *Shelved `json:"shelved,omitempty"`
 	// Reason says why it has failed or, in a listing, why it is still purging.
 	Reason   string `json:"reason,omitempty"`
 	Revision uint64 `json:"revision"` // of the view in which the record last changed
@@ -81,7 +97,7 @@ func (e *Edit) Version() point.Version {
 	return point.ImportedBy(e.Number)
 }
 
-// Selector returns the points that a delete erases.
+// Selector returns the points that a delete erases. That of a shelved one has all meters.
 func (e *Edit) Selector() point.Selector {
 	return point.Selector{Meters: e.Meters, From: e.From, To: e.To}
 }
@@ -129,6 +145,16 @@ func (e *Edits) Deletes(after uint64) iter.Seq[*Edit] {
 			}
 		}
 	}
+}
+
+// Volumes returns the names of those that the shelved deletes are in.
+func (e *Edits) Volumes() (names []VolumeName) {
+	for i := range e.Records {
+		if shelved := e.Records[i].Shelved; shelved != nil && (names == nil || names[len(names)-1] != shelved.Volume) {
+			names = append(names, shelved.Volume)
+		}
+	}
+	return names
 }
 
 // UnrecordedUntil returns a time below which lies all that replaces have changed without keeping the old values. It is 0 if none has.

@@ -56,6 +56,8 @@ const (
 	FormatHistory Format = 5
 	// FormatMarkBundles has deputies ask control for the marks of their sections.
 	FormatMarkBundles Format = 5
+	// FormatShelf has deletes whose meters are in volumes and not in the view, and catalogs that pack their erasures.
+	FormatShelf Format = 5
 	// FormatLoad has a leader's load in its answers to writes.
 	FormatLoad Format = 5
 )

@@ -73,6 +73,9 @@ func (v *View) PostsNothing(partitions []*timeline.Partition, sel point.Selector
 		told = 0
 	}
 	for e := range v.Edits.Deletes(told) {
+		if e.Shelved != nil { // It may have any meter.
+			return false
+		}
 		for _, meter := range e.Meters {
 			had := func(p *timeline.Partition) bool { return e.From < p.Until && p.Keys.Contains([]byte(meter)) }
 			if slices.ContainsFunc(partitions, had) && sel.Touches(point.MeterRange(meter)) {

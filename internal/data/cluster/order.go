@@ -104,7 +104,11 @@ func (o *Order) Describe() string {
 	}
 	if e := o.Edit; e != nil {
 		stamp := func(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339) }
-		add(e.Kind == EditDelete, "delete %d, of %q from %s to %s", e.Number, Named("meter", e.Meters), stamp(e.From), stamp(e.To))
+		meters := Named("meter", e.Meters)
+		if e.Shelved != nil {
+			meters = fmt.Sprint(e.Shelved.Meters, " meters")
+		}
+		add(e.Kind == EditDelete, "delete %d, of %q from %s to %s", e.Number, meters, stamp(e.From), stamp(e.To))
 		add(e.Kind != EditDelete, "%s %d, with the request id %q", e.Kind, e.Number, e.RequestID)
 		add(e.Token != "", "by the token %s", e.Token)
 	}

@@ -129,6 +129,7 @@ func (e editor) purgeLoop() {
 		if e.view().Edits.LastDelete == 0 {
 			continue
 		}
+		e.shelve() // It runs here since a round commits the records as they were when it began.
 		round := editlog.NewRound(e.view(), e.coldBelow())
 		answers := make([]*cluster.PurgeReport, len(round.Stores))
 		_ = sched.Parallel(e.rt, len(answers), gatherWidth, func(i int) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
+	"github.com/veltra-grid/wattshed/internal/role/shelving"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -107,6 +108,22 @@ func (s *Service) List() ([]cluster.Edit, error) {
 			edit.Reason = cmp.Or(editlog.Unripe(view, edit, math.MaxInt64), found.Held[edit.Number], "control has yet to ask the stores")
 			edit.Kept, found.Kept = found.Kept, nil
 		}
+	}
+	return records, err
+}
+
+// ShelvedWith returns the records of a delete and of those that are shelved in the same volume, with their meters.
+func (s *Service) ShelvedWith(number uint64) ([]cluster.Edit, error) {
+	records, err := s.List()
+	i := slices.IndexFunc(records, func(e cluster.Edit) bool { return e.Number == number && e.Shelved != nil })
+	if err != nil || i < 0 {
+		return slices.DeleteFunc(records, func(e cluster.Edit) bool { return e.Number != number }), err
+	}
+	name := records[i].Shelved.Volume
+	records = slices.DeleteFunc(records, func(e cluster.Edit) bool { return e.Shelved == nil || e.Shelved.Volume != name })
+	volume, err := shelving.Fetch(s.agent, name)
+	for i := range records {
+		records[i].Meters, records[i].Shelved = volume.Of(records[i].Number), nil
 	}
 	return records, err
 }

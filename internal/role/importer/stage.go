@@ -15,7 +15,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/role/shelving"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -88,7 +90,9 @@ func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
 	if d.view.Settings.ColdURL != "" {
 		d.hotFrom = cold.DueBelow(&d.view.Settings, edit.Time)
 	}
-	d.findErased()
+	if err := d.findErased(s.agent, strips); err != nil {
+		return Staged{}, err
+	}
 	if err := strip.Each(strips, d.deal); err != nil {
 		return Staged{}, err
 	}
@@ -220,8 +224,10 @@ func (c *call) holds(calls int) bool {
 
 // findErased looks up the erased spans that no leader would keep the edit from filling. A replace outranks all earlier deletes, whether
 // or not it has consent to undo them. And the groups of the backdated scheme lack the erasures that came before it.
-func (d *dealer) findErased() {
+func (d *dealer) findErased(agent *member.Agent, strips []byte) error {
 	d.erased = map[string][]point.Span{}
+	add := func(meter string, span point.Span) { d.erased[meter] = point.JoinSpans(append(d.erased[meter], span)) }
+	var shelved shelving.Deletes
 	rank, undone := d.edit.Version().Rank(), d.edit.Restores
 	if !d.edit.Guarded {
 		undone = rank
@@ -233,9 +239,25 @@ func (d *dealer) findErased() {
 		}
 		first, _ := slices.BinarySearch(e.Meters, d.sel.Keys.Start)
 		for i := first; i < len(e.Meters) && e.Meters[i] < d.sel.Keys.End && !span.Empty(); i++ {
-			d.erased[e.Meters[i]] = point.JoinSpans(append(d.erased[e.Meters[i]], span))
+			add(e.Meters[i], span)
 		}
+		shelved.Add(e, span.Within(d.sel.From, d.sel.To))
 	}
+	if !shelved.Any() {
+		return nil
+	}
+	return shelved.Search(agent, metersOf(strips), add)
+}
+
+// metersOf returns those of some strips that have been inspected.
+func metersOf(strips []byte) (meters []string) {
+	_ = strip.Each(strips, func(s *strip.Strip) error {
+		if len(meters) == 0 || meters[len(meters)-1] != string(s.Meter) {
+			meters = append(meters, string(s.Meter))
+		}
+		return nil
+	})
+	return meters
 }
 
 // A fate is what becomes of a meter's points up to and including the time last. They go to the partition, or else are refused.

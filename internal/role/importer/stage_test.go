@@ -55,7 +55,7 @@ func TestAReplaceNeedsConsentOnlyIfItDidWhenItBegan(t *testing.T) {
 		}
 		view.Edits.Find(2).Guarded = guarded // One from before cluster format 4 is not.
 		d := &dealer{view: view, edit: view.Edits.Find(2), sel: point.Selector{Keys: point.MeterRange("m")}}
-		if d.findErased(); (len(d.erased) > 0) != guarded {
+		if err := d.findErased(nil, nil); err != nil || (len(d.erased) > 0) != guarded {
 			t.Errorf("one that is guarded (%v) is refused in %v", guarded, d.erased)
 		}
 	}

@@ -131,7 +131,7 @@ func (m *machine) backUp(request cluster.BackupRequest) *backupWork {
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
 		b.Own, b.Snapshot, b.Stopped = m.store.tier.Store, m.trustedSnapshot, func() error { return m.backupStopped(b) }
 		b.Portrait = func() (*cluster.Portrait, error) { return m.unspoiltPortrait(&request) }
-		b.Unspoilt = func() error { return m.checkUnspoilt(&request) }
+		b.Unspoilt, b.Volume = func() error { return m.checkUnspoilt(&request) }, m.store.shelf.Read
 		if i := slices.IndexFunc(all.latest, func(other *backupWork) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
 			all.latest = slices.Delete(all.latest, i, i+1)
 		}

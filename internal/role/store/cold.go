@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/shelving"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/role/store/rollcall"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -29,6 +30,7 @@ type coldSide struct {
 	sourceTroubles sourceTroubles
 	schemeNote     schemeNote
 	rollCalls      *rollcall.Store
+	shelf          *shelving.Keeper
 }
 
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
@@ -43,7 +45,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.tier.Record = func() cluster.Record { return s.agent.View().Record }
 	s.tier.CheckDeletes = func() (bool, error) { return s.tier.FindLackedDelete(s.agent.View, s.agent.Site()) }
 	rpc.HandleJSON(s.agent.Endpoint, rpc.KindRecord, s.serveRecord)
-	s.rollCalls = rollcall.Start(s.agent, current)
+	s.rollCalls, s.shelf = rollcall.Start(s.agent, current), shelving.Start(s.agent, s.host.FS, s.tier.Store)
 	if s.agent.Identity.Has(cluster.Control) {
 		s.schemeNote.agent, s.schemeNote.bucket = s.agent, current
 		s.rt.Go(s.schemeNote.run)

@@ -10,14 +10,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // takeErasures commits the deletes that the node's view has and the group's catalog lacks. Only a leader can.
 func (m *machine) takeErasures() error {
-	view, taken := m.store.agent.View(), m.Catalog().Erased
-	if view.Edits.LastDelete <= taken {
+	view := m.store.agent.View()
+	if view.Edits.LastDelete <= m.Catalog().Erased {
 		return nil
 	}
 	// Many reads may notice a delete at once, and one entry serves them all.
@@ -25,15 +26,47 @@ func (m *machine) takeErasures() error {
 		return rpc.Errorf(rpc.Unavailable, "the group has yet to commit a delete")
 	}
 	defer m.erasing.Release(1)
-	if taken = m.Catalog().Erased; view.Edits.LastDelete <= taken {
-		return nil
-	}
-	edit := catalog.Edit{Kind: catalog.Erase, Number: view.Edits.LastDelete, Now: view.Clock.Time, Bucket: int64(view.Settings.ColdBucket)}
-	for deleted := range view.Edits.Deletes(taken) {
-		if meters := metersOf(deleted.Selector(), view.Timeline, m.replica.Group); len(meters) > 0 {
-			edit.Deletions = append(edit.Deletions, catalog.Deletion{Edit: deleted.Number, Meters: meters, From: deleted.From, To: deleted.To})
+	for lists := m.store.shelf.Lists(); m.Catalog().Erased < view.Edits.LastDelete; {
+		edit, err := m.nextErasures(view, lists)
+		if err == nil {
+			err = m.commitErasures(edit)
+		}
+		if err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// nextErasures returns the edit that takes the next deletes. A group that was rebuilt may lack far more than fit in one entry.
+func (m *machine) nextErasures(view *cluster.View, lists func(*cluster.Edit) ([]string, error)) (catalog.Edit, error) {
+	edit := catalog.Edit{Kind: catalog.Erase, Number: view.Edits.LastDelete, Now: m.Time(), Bucket: int64(view.Settings.ColdBucket)}
+	size := 0
+	for deleted := range view.Edits.Deletes(m.Catalog().Erased) {
+		own := slices.DeleteFunc(view.Timeline.Touching(deleted.Selector()), func(p *timeline.Partition) bool { return p.Group != m.replica.Group })
+		if len(own) == 0 {
+			continue
+		}
+		meters, err := lists(deleted)
+		if err != nil {
+			return edit, err
+		}
+		if meters = timeline.MetersIn(own, meters); len(meters) == 0 {
+			continue
+		}
+		for _, meter := range meters {
+			size += len(meter)
+		}
+		if size > editlog.MaxDeleteBytes && len(edit.Deletions) > 0 {
+			edit.Number = edit.Deletions[len(edit.Deletions)-1].Edit
+			break
+		}
+		edit.Deletions = append(edit.Deletions, catalog.Deletion{Edit: deleted.Number, Meters: meters, From: deleted.From, To: deleted.To})
+	}
+	return edit, nil
+}
+
+func (m *machine) commitErasures(edit catalog.Edit) error {
 	if len(edit.Deletions) > 0 {
 		// An empty group has no floor, and its time would never go cold.
 		if err := m.closeDue(); err != nil {
@@ -42,14 +75,6 @@ func (m *machine) takeErasures() error {
 	}
 	_, err := m.engine.Editor().Propose(edit)
 	return err
-}
-
-// metersOf returns those of a selector's meters that a group has owned in some of its time.
-func metersOf(sel point.Selector, line *timeline.Timeline, group timeline.GroupID) []string {
-	own := slices.DeleteFunc(line.Touching(sel), func(p *timeline.Partition) bool { return p.Group != group })
-	return slices.DeleteFunc(slices.Clone(sel.Meters), func(meter string) bool {
-		return !slices.ContainsFunc(own, func(p *timeline.Partition) bool { return p.Keys.Contains([]byte(meter)) })
-	})
 }
 
 // claim commits the claims that some points of an import or a replace need.

@@ -38,6 +38,9 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 	if err != nil {
 		return saved, err
 	}
+	if err := s.shelf.Inherit(origin.URL); err != nil {
+		return saved, err
+	}
 	saved.Version = stateVersion
 	saved.Borrowed.URL = origin.URL
 	saved.Doubts.Disputes = image.Disputes

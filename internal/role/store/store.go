@@ -68,7 +68,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	s.startColdSide(openBucket)
 	s.pages.BucketProgress = s.tier.Answered
 	s.startLabels()
-	s.Recovery = recovery.Start(recoveryStore{s}, agent, host, s.tier)
+	s.Recovery = recovery.Start(recoveryStore{s}, agent, host, s.tier, s.shelf)
 	purge.Start(provenStore{s}, agent, host, s.tier)
 	agent.Endpoint.HandleBlocking(rpc.KindErase, s.serveErase)
 	agent.Endpoint.HandleBlocking(rpc.KindDisputes, s.serveDisputes)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -27,16 +28,19 @@ type editBody struct {
 
 // listedEdit is one edit in the answer of GET /v1/edits.
 type listedEdit struct {
-	Edit      uint64            `json:"edit"`
-	RequestID string            `json:"request_id"`
-	Kind      cluster.EditKind  `json:"kind"`
-	Time      time.Time         `json:"time"`
-	Token     string            `json:"token"`
-	Meters    []string          `json:"meters,omitempty"`
-	From      time.Time         `json:"from,omitzero"`
-	To        time.Time         `json:"to,omitzero"`
-	Restores  uint64            `json:"restores,omitempty"`
-	State     cluster.EditState `json:"state"`
+	Edit      uint64           `json:"edit"`
+	RequestID string           `json:"request_id"`
+	Kind      cluster.EditKind `json:"kind"`
+	Time      time.Time        `json:"time"`
+	Token     string           `json:"token"`
+	Meters    []string         `json:"meters,omitempty"`
+	// Shelved is set if the meters are left out. MeterCount then says how many they are.
+	Shelved    bool              `json:"shelved,omitempty"`
+	MeterCount int               `json:"meter_count,omitempty"`
+	From       time.Time         `json:"from,omitzero"`
+	To         time.Time         `json:"to,omitzero"`
+	Restores   uint64            `json:"restores,omitempty"`
+	State      cluster.EditState `json:"state"`
 	// Reason is the one that was given. With none it repeats Detail, which says why the edit is purging or has failed.
 	Reason string   `json:"reason,omitempty"`
 	Detail string   `json:"detail,omitempty"`
@@ -64,7 +68,7 @@ func EditRoutes(service *edits.Service) []Route {
 		return map[string]uint64{"edit": number}, err
 	}
 	list := func(r *http.Request) (any, error) {
-		records, err := service.List()
+		records, err := chosenEdits(service, r)
 		listed := []listedEdit{}
 		for i := range records {
 			if edit, shown := listEdit(&records[i]).seenBy(r); shown {
@@ -77,6 +81,18 @@ func EditRoutes(service *edits.Service) []Route {
 		Route{"POST /v1/edits", auth.Edit, answerJSON(http.StatusOK, begin)},
 		Route{"GET /v1/edits", auth.Edit, answerJSON(http.StatusOK, list)},
 	)
+}
+
+func chosenEdits(service *edits.Service, r *http.Request) ([]cluster.Edit, error) {
+	text := r.URL.Query().Get("meters_of")
+	if text == "" {
+		return service.List()
+	}
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "meters_of=%.40q is not the number of an edit", text)
+	}
+	return service.ShelvedWith(number)
 }
 
 func (b *editBody) request(token string) (cluster.EditRequest, error) {
@@ -105,14 +121,18 @@ func listEdit(e *cluster.Edit) listedEdit {
 	if e.Kind == cluster.EditDelete {
 		listed.Meters, listed.From, listed.To = e.Meters, instant(e.From), instant(e.To)
 	}
+	if e.Shelved != nil {
+		listed.Shelved, listed.MeterCount = true, e.Shelved.Meters
+	}
 	return listed
 }
 
 // seenBy returns what a request's token may see of the edit. One with a prefix sees its own edits, and which of its meters are erased.
+// A shelved delete may have any meter.
 func (e listedEdit) seenBy(r *http.Request) (_ listedEdit, shown bool) {
 	if !accessOf(r).IsLimited() || e.Token == callerOf(r).Name && e.Kind != cluster.EditDelete {
 		return e, true
 	}
 	own := slices.DeleteFunc(slices.Clone(e.Meters), func(meter string) bool { return checkOwn(r, meter) != nil })
-	return listedEdit{Edit: e.Edit, Kind: e.Kind, Time: e.Time, Meters: own, From: e.From, To: e.To, State: e.State}, len(own) > 0
+	return listedEdit{Edit: e.Edit, Kind: e.Kind, Time: e.Time, Meters: own, Shelved: e.Shelved, From: e.From, To: e.To, State: e.State}, len(own) > 0 || e.Shelved
 }

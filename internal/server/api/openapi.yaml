@@ -628,6 +628,7 @@ paths:
     get:
       summary: The record of imports, replaces and deletes, oldest first
       x-scope: edit
+      parameters: [{name: meters_of, in: query, description: "List only this delete and those that are shelved with it, with their meters", schema: {type: integer}}]
       responses:
         "200": {description: The edits, content: {application/json: {schema: {$ref: "#/components/schemas/Edits"}}}}
         default: *error
@@ -1174,6 +1175,8 @@ components:
               token: {type: string, description: The name of the token that asked}
               restores: {type: integer}
               meters: {type: array, items: {type: string}}
+              shelved: {type: boolean, description: "The meters are left out, and `meters_of` gives them"}
+              meter_count: {type: integer, description: Of a shelved delete}
               from: {type: string}
               to: {type: string}
               state: {type: string, enum: [running, purging, done, failed]}

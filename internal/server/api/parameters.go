@@ -63,6 +63,7 @@ var urlParameters = map[string]parameters{
 	"GET /v1/exchanges":  takes("meter... prefix", ofIDs, ofPages),
 	"POST /v1/exchanges": takes("replace"),
 	"GET /v1/disputes":   takes("meter..."),
+	"GET /v1/edits":      takes("meters_of"),
 	"GET /v1/ticket":     takes("for renew"),
 	"GET /v1/load":       takes("span"),
 	pointsPattern:        takes("piece"),

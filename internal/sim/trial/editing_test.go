@@ -241,4 +241,10 @@ func (t *trial) checkEdits(more ...editors.Read) {
 		t.Fail(errors.New(verdict.Broken[0]))
 	}
 	maps.Copy(t.counts, verdict.Seen)
+	for _, h := range t.where((*host).up) {
+		const shelved = "edits: volumes of shelved deletes"
+		if volumes := len(h.node.Agent.View().Edits.Volumes()); volumes > t.counts[shelved] {
+			t.counts[shelved] = volumes
+		}
+	}
 }

@@ -11,6 +11,10 @@ import (
 var smallThresholds = []edit{
 	{"replication/member/pledgecache.go", " || stores < max(sharedFrom, 2*len(addrs))", ""},
 	{"data/cluster/section.go", "sectionSize = 16", "sectionSize = 3"},
+	{"role/control/editlog/shelve.go", "volumeBytes = MaxDeleteBytes / 4", "volumeBytes = 24"},
+	{"role/control/editlog/shelve.go", "shelvedBytes = 80", "shelvedBytes = 0"},
+	{"role/store/erase.go", "size > editlog.MaxDeleteBytes", "size > editlog.MaxDeleteBytes>>16"},
+	{"storage/catalog/erasure_packed.go", "ManyErasures = 1024", "ManyErasures = 2"},
 	{"storage/cold/merge.go", "minMergeRows = 1 << 26", "minMergeRows = 4"},
 	{"storage/summary/writer.go", "28 << 10", "64"},
 	{"storage/summary/writer.go", "bandRows, fanOut = 128, 16", "bandRows, fanOut = 2, 2"},

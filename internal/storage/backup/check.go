@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -104,6 +105,7 @@ func (t *Archive) checkBackup(h *holdings, asOf int64, deep bool) (reports []Gro
 }
 
 func (t *Archive) checkParts(h *holdings, chosen choice, deep bool) (reports []GroupReport, err error) {
+	var shelved []cluster.VolumeName
 	for _, group := range slices.Sorted(maps.Keys(chosen.Parts)) {
 		name := chosen.Parts[group].Manifest
 		m, err := t.namedManifest(h.folder(group), name)
@@ -119,13 +121,22 @@ func (t *Archive) checkParts(h *holdings, chosen choice, deep bool) (reports []G
 		if err != nil {
 			s.problems = []string{err.Error()}
 		}
-		s.goBy(m)
+		if s.goBy(m); m != nil && m.Cluster != nil {
+			shelved = slices.Compact(slices.Sorted(slices.Values(append(shelved, m.Cluster.Edits.Volumes()...))))
+		}
 		report, err := t.checkFolder(objstore.Folder(h.clusterID, group), &s, deep)
 		if err != nil {
 			return nil, err
 		}
 		report.Manifest, report.Rival, report.Began, report.Unfinished, report.Outranked = name, "", chosen.Began, chosen.unfinished, chosen.outranked
 		reports = append(reports, report)
+	}
+	damage, err := t.lostVolumes(shelved)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(damage)) {
+		chosen.damaged = append(chosen.damaged, damage[name].Error())
 	}
 	// Only the record shows that the last volumes are gone.
 	volumes, lost, err := listVolumes(t.Bucket, h.clusterID)

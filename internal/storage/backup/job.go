@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/shelf"
 )
 
 // Job copies one group to another bucket, in the layout of its own. Objects have names that follow from their
@@ -39,6 +40,8 @@ type Job struct {
 	Portrait func() (*cluster.Portrait, error)
 	// Unspoilt asks control whether any order has destroyed data since the backup began, and fails if so.
 	Unspoilt func() error
+	// Volume returns one of the shelf.
+	Volume func(cluster.VolumeName) (shelf.Volume, error)
 	// Stopped is asked before each object, and ends the work with its error.
 	Stopped func() error
 
@@ -226,6 +229,9 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait, doubts do
 	m.Disputes, m.Unverified = doubts.Disputes, doubts.Unverified
 	b.Part.Disputes, b.Part.Unverified = len(doubts.Disputes), !doubts.Unverified.Empty()
 	if err := b.storePast(m); err != nil {
+		return err
+	}
+	if err := b.copyShelf(portrait.Edits.Volumes()); err != nil {
 		return err
 	}
 	b.Part.Manifest, b.Part.Bytes, b.Part.Lacks = objstore.ManifestName(b.folder, m.Stamp(), m.Below), b.TotalBytes.Load(), lacksOf(m, b.GroupID)

@@ -359,7 +359,7 @@ func (p *Plan) finish() error {
 		p.judgeDeletes()
 		keepLonger(&source.Settings, &all.Settings)
 	}
-	return err
+	return cmp.Or(err, p.judgeShelf())
 }
 
 // findUnknown finds the groups that Until does not cover, and the time from which each group may lack points.

@@ -40,7 +40,15 @@ func unwrap(encoded []byte) (e envelope, err error) {
 }
 
 // Encode returns the bytes that Decode reads.
-func (c *Catalog) Encode() []byte { return wrap(c) }
+func (c *Catalog) Encode() []byte {
+	if packed := c.packedErasures(); packed != nil {
+		return wrap(struct {
+			*Catalog
+			Erasures []byte `json:"erasures"`
+		}{c, packed})
+	}
+	return wrap(c)
+}
 
 // Decode returns the catalog that was encoded. No bytes stand for the empty catalog.
 func Decode(encoded []byte) (*Catalog, error) {

@@ -63,6 +63,33 @@ func (all Erasures) Sort() {
 	slices.SortStableFunc(all, func(a, b Erasure) int { return strings.Compare(a.Meter, b.Meter) })
 }
 
+// with returns a new list that also has some of later edits. It runs within Apply, and sorting a million would stop the group's writes.
+func (all Erasures) with(later Erasures) Erasures {
+	joined := make(Erasures, 0, len(all)+len(later))
+	for _, e := range later {
+		before := sort.Search(len(all), func(i int) bool { return all[i].Meter > e.Meter })
+		joined, all = append(append(joined, all[:before]...), e), all[before:]
+	}
+	return append(joined, all...)
+}
+
+// Without returns those that another list lacks.
+func (all Erasures) Without(other Erasures) (lacked Erasures) {
+	for _, e := range all {
+		for len(other) > 0 && compareErasures(other[0], e) < 0 {
+			other = other[1:]
+		}
+		if len(other) == 0 || compareErasures(other[0], e) != 0 {
+			lacked = append(lacked, e)
+		}
+	}
+	return lacked
+}
+
+func compareErasures(a, b Erasure) int {
+	return cmp.Or(strings.Compare(a.Meter, b.Meter), cmp.Compare(a.Edit, b.Edit))
+}
+
 // Of returns those of one meter.
 func (all Erasures) Of(meter []byte) Erasures {
 	first := sort.Search(len(all), func(i int) bool { return all[i].Meter >= string(meter) })
@@ -168,23 +195,23 @@ func DeletionsIn(encoded []byte) []Deletion { return editIn(encoded).Deletions }
 
 // erase adds the erasures that the catalog lacks. It voids the postings that were compared without them.
 func erase(c *Catalog, e *Edit, floor int64) {
-	had, date := len(c.Erasures), c.dateAt(e.Now, floor)
-	c.Erasures = slices.Clip(c.Erasures)
+	var added Erasures
+	date := c.dateAt(e.Now, floor)
 	for _, d := range e.Deletions {
 		for i := 0; d.Edit > c.Erased && i < len(d.Meters); i++ {
 			taken := Erasure{Meter: d.Meters[i], Edit: d.Edit, From: d.From, To: d.To, Posted: date}
 			if taken.Cut = taken.cutsBucket(c, e.Bucket); c.Format >= cluster.Format4 {
 				taken.Below = max(1, c.Below)
 			}
-			c.Erasures, c.EditedUntil = append(c.Erasures, taken), max(c.EditedUntil, d.To)
+			added, c.EditedUntil = append(added, taken), max(c.EditedUntil, d.To)
 		}
 	}
 	c.Erased, c.LastEdit = max(c.Erased, e.Number), max(c.LastEdit, e.Number)
-	if len(c.Erasures) == had {
+	if len(added) == 0 {
 		return
 	}
-	c.Erasures.Sort()
-	c.Bucket = e.Bucket
+	added.Sort()
+	c.Erasures, c.Bucket = c.Erasures.with(added), e.Bucket
 	c.Postings++
 	if c.Dated != 0 {
 		c.Dated = date
@@ -201,12 +228,12 @@ func (c *Catalog) inheritErasures(lost *Catalog) {
 		return
 	}
 	c.Erased, c.LastEdit = max(c.Erased, lost.Erased), max(c.LastEdit, lost.LastEdit)
-	all := slices.Concat(c.Erasures, lost.Erasures)
-	order := func(a, b Erasure) int { return cmp.Or(strings.Compare(a.Meter, b.Meter), cmp.Compare(a.Edit, b.Edit)) }
-	slices.SortStableFunc(all, order)
-	if all = slices.CompactFunc(all, func(a, b Erasure) bool { return order(a, b) == 0 }); len(all) == len(c.Erasures) {
+	lacked := lost.Erasures.Without(c.Erasures)
+	if len(lacked) == 0 {
 		return
 	}
+	all := slices.Concat(c.Erasures, lacked)
+	slices.SortFunc(all, compareErasures)
 	c.Erasures, c.Bucket, c.EditedUntil = all, lost.Bucket, max(c.EditedUntil, lost.EditedUntil)
 	c.Postings++
 }
@@ -228,7 +255,9 @@ func settleEdited(c *Catalog) {
 	if len(c.Annexes) > 0 {
 		gone = min(gone, c.Annexes[0].Origin())
 	}
-	c.Erasures = slices.DeleteFunc(slices.Clone(c.Erasures), func(e Erasure) bool { return e.To <= gone && e.Posted < gone })
+	if expired := func(e Erasure) bool { return e.To <= gone && e.Posted < gone }; slices.ContainsFunc(c.Erasures, expired) {
+		c.Erasures = slices.DeleteFunc(slices.Clone(c.Erasures), expired)
+	}
 	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim Claim) bool { return claim.To <= c.Below })
 	c.Notices = slices.DeleteFunc(slices.Clone(c.Notices), func(n Notice) bool { return n.Posted < c.Below })
 }
@@ -237,14 +266,16 @@ func settleEdited(c *Catalog) {
 func (e Erasure) Residue(c *Catalog) string {
 	inBlock := func(b Block) bool { return b.overlaps(e.From, e.To) }
 	inAnnex := func(a Annex) bool { return c.mayHold(a, e) }
+	inCopy := func(copied Copy) bool { return inBlock(copied.Block) }
+	inSegment := func(s Segment) bool { return s.MayHold(e) }
 	switch {
 	case e.To > c.Below:
 		return "hot time"
-	case slices.ContainsFunc(slices.Concat(c.Blocks, blocksOf(c.Copies), blocksOf(c.Stranded)), inBlock):
+	case slices.ContainsFunc(c.Blocks, inBlock) || slices.ContainsFunc(c.Copies, inCopy) || slices.ContainsFunc(c.Stranded, inCopy):
 		return "a block that is partly hot"
 	case slices.ContainsFunc(c.Annexes, inAnnex) || slices.ContainsFunc(c.AnnexCopies, func(a AnnexCopy) bool { return inAnnex(a.Annex) }):
 		return "late points that the change feed still reaches"
-	case slices.ContainsFunc(slices.Concat(c.Segments, c.Merging), func(s Segment) bool { return s.MayHold(e) }):
+	case slices.ContainsFunc(c.Segments, inSegment) || slices.ContainsFunc(c.Merging, inSegment):
 		return "cold segments that have yet to be rewritten"
 	}
 	return ""

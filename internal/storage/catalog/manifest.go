@@ -86,7 +86,15 @@ func (m *Manifest) LossesOf(group timeline.GroupID) (losses []cluster.KnownLoss)
 }
 
 // Encode returns the bytes that DecodeManifest reads.
-func (m *Manifest) Encode() []byte { return wrap(m) }
+func (m *Manifest) Encode() []byte {
+	if packed := m.packedErasures(); packed != nil {
+		return wrap(struct {
+			*Manifest
+			Erasures []byte `json:"erasures"`
+		}{m, packed})
+	}
+	return wrap(m)
+}
 
 // DecodeManifest returns the manifest that was encoded.
 func DecodeManifest(encoded []byte) (*Manifest, error) {

@@ -44,11 +44,14 @@ func (k *Keeper) resume() error {
 	if !k.accountsForDropped(cmp.Or(resumed, k.catalog), portraits, &record) {
 		return catalog.ErrOvertaken
 	}
-	edit := catalog.Edit{Kind: catalog.Resume, Lost: resumed}
+	edit := catalog.Edit{Kind: catalog.Resume}
 	if resumed == nil {
-		if err := k.resumeLabels(&edit, *survived, len(portraits) > 0); err != nil {
-			return err
-		}
+		err = k.resumeLabels(&edit, *survived, len(portraits) > 0)
+	} else {
+		edit.Lost, err = k.withoutOwnErasures(resumed)
+	}
+	if err != nil {
+		return err
 	}
 	if p := portraits[resumed]; p != nil && k.tier.Bequeath != nil {
 		if edit.Strays, err = k.tier.Bequeath(k.folder, resumed, p); err != nil {
@@ -56,6 +59,17 @@ func (k *Keeper) resume() error {
 		}
 	}
 	return k.edit(edit)
+}
+
+// withoutOwnErasures returns a lost catalog less the erasures that the group has. All of them might not fit in one entry of the log, so
+// if many are left it waits until the group has taken those of the record, which come in steps.
+func (k *Keeper) withoutOwnErasures(lost *catalog.Catalog) (*catalog.Catalog, error) {
+	rest := *lost
+	rest.Erasures = lost.Erasures.Without(k.catalog.Erasures)
+	if len(rest.Erasures) >= catalog.ManyErasures && k.catalog.Erased < k.group.Portrait().Edits.LastDelete {
+		return nil, catalog.ErrOvertaken
+	}
+	return &rest, nil
 }
 
 // manifestsWithFormer lists the group's manifests in order of revision, with the bucket to read each from. After a move, the last

@@ -16,7 +16,7 @@ import (
 
 const (
 	// Every node holds the records of deletes until their time has expired, and the groups hold an erasure for each of their meters.
-	// MaxDeleteBytes bounds the meters, and maxRecordBytes the rest.
+	// MaxDeleteBytes bounds the meters that are not shelved yet, and maxRecordBytes the rest.
 	// A record counts for recordBytes beside its texts, and a meter for meterBytes beside its id.
 	MaxDeleteBytes, maxRecordBytes = 2 << 20, 8 << 20
 	recordBytes, meterBytes        = 160, 3
@@ -92,7 +92,7 @@ func validate(req *cluster.EditRequest) error {
 
 func checkRepeat(earlier *cluster.Edit, req *cluster.EditRequest) error {
 	endedAtPresent := earlier.To >= min(earlier.Time, earlier.Horizon) && req.To > earlier.To
-	if earlier.Kind != req.Kind || earlier.Motive != req.Motive || !slices.Equal(earlier.Meters, req.Meters) || earlier.From != req.From || earlier.To != req.To && !endedAtPresent {
+	if earlier.Kind != req.Kind || earlier.Motive != req.Motive || !hasMeters(earlier, req.Meters) || earlier.From != req.From || earlier.To != req.To && !endedAtPresent {
 		return rpc.Errorf(rpc.Conflict, "that request id was used for another request, which made edit %d; choose a new one", earlier.Number)
 	}
 	return nil
@@ -114,9 +114,11 @@ func checkDelete(view *cluster.View, edit *cluster.Edit, coldBelow int64) error 
 	case edit.CutsBucket(coldBelow, settings.ColdBucket):
 		return rpc.Errorf(rpc.Invalid, "time before %s may be cold, so from and to must be multiples of the cold bucket there, which is %v",
 			time.Unix(0, coldBelow).UTC().Format(time.RFC3339), settings.ColdBucket)
-	case meters > MaxDeleteBytes || records > maxRecordBytes:
-		return rpc.Errorf(rpc.Conflict, "the record of deletes would pass its limit of %d MiB of meter ids, or that on the number of deletes; "+
-			"a delete stays on it until its time has expired", MaxDeleteBytes>>20)
+	case records > maxRecordBytes:
+		return rpc.Errorf(rpc.Conflict, "the record of deletes would pass its limit on their number; a delete stays on it until its time has expired")
+	case meters > MaxDeleteBytes:
+		return rpc.Errorf(rpc.Conflict, "the record of deletes would pass its limit of %d MiB of meter ids; those of earlier deletes leave it "+
+			"soon after their time has gone cold, and a delete of up to %d KiB then fits", MaxDeleteBytes>>20, (MaxDeleteBytes-volumeBytes)>>10)
 	}
 	return nil
 }
@@ -125,7 +127,10 @@ func bytesOf(edit *cluster.Edit) (record, meters int) {
 	for _, meter := range edit.Meters {
 		meters += meterBytes + len(meter)
 	}
-	return recordBytes + len(edit.RequestID) + len(edit.Token) + len(edit.Motive), meters
+	if edit.Shelved != nil {
+		record = shelvedBytes
+	}
+	return record + recordBytes + len(edit.RequestID) + len(edit.Token) + len(edit.Motive), meters
 }
 
 // makeWay returns the changes that precede an import or a replace. Summaries keep no versions, so only one replace runs at a time.

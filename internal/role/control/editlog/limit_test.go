@@ -1,31 +1,76 @@
 package editlog
 
 import (
+	"encoding/json"
 	"fmt"
+	"math"
+	"strconv"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// This is expected to fail. The record of a delete that is done stays in the view, and so counts against the limit.
-func TestDeletesThatAreDoneLeaveRoomForMore(t *testing.T) {
-	const meters, idBytes = 1000, 33
-	r := newRig(t)
-	for n := range 2 * MaxDeleteBytes / (meters * idBytes) {
-		req := deletion(fmt.Sprint(n), 0, hour)
-		for i := range meters {
-			req.Meters = append(req.Meters, fmt.Sprintf("%0*d", idBytes, n*meters+i))
-		}
-		number, err := r.begin(req)
-		if rpc.CodeOf(err) == rpc.Conflict {
-			t.Skipf("a known issue: %v", err)
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		r.view.Edits.Find(number).State = cluster.EditDone
+// shelveAll does what control does once all deletes are of cold time.
+func (r *rig) shelveAll() {
+	for volume := NextVolume(r.view, math.MaxInt64); volume != nil; volume = NextVolume(r.view, math.MaxInt64) {
+		r.view.Edits = r.view.Edits.With(Shelve(r.view, volume))
 	}
-	t.Error("the known issue is gone, so let this test require that")
+}
+
+func newShelvingRig(t *testing.T) *rig {
+	r := newRig(t)
+	line, err := new(timeline.Timeline).Append(timeline.Scheme{Version: 1, Begins: []timeline.Partition{{ID: 1, Group: 1}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.view.Timeline, r.view.Format, r.view.Bucket = line, cluster.FormatShelf, cluster.BucketMarked
+	return r
+}
+
+func largeDeletion(n, meters int) cluster.EditRequest {
+	req := deletion(fmt.Sprint(n), 0, hour)
+	for i := range meters {
+		req.Meters = append(req.Meters, strconv.Itoa(1e12+n*meters+i))
+	}
+	return req
+}
+
+func TestFiveMillionErasedMetersFitAndDoNotGrowTheView(t *testing.T) {
+	const deletes, meters = 125, 40_000
+	r := newShelvingRig(t)
+	for n := range deletes {
+		r.must(largeDeletion(n, meters))
+		r.shelveAll()
+	}
+	if text, _ := json.Marshal(r.view.Edits); len(text) > MaxDeleteBytes/2 {
+		t.Errorf("the record has %d bytes", len(text))
+	}
+	repeat := largeDeletion(7, meters)
+	if e := r.must(repeat); e.Number != 8 || e.Shelved.Meters != meters {
+		t.Errorf("a repeat gets %+v", e)
+	}
+	repeat.Meters[0] = "another"
+	if _, err := r.begin(repeat); rpc.CodeOf(err) != rpc.Conflict {
+		t.Errorf("other meters under the same request id give %v", err)
+	}
+}
+
+func TestMetersStayInTheViewWhileAnyNodeMayNeedThemThere(t *testing.T) {
+	for name, spoil := range map[string]func(*cluster.View){
+		"in an upgrade":        func(v *cluster.View) { v.Format = cluster.Format4 },
+		"with no cold store":   func(v *cluster.View) { v.Settings.ColdURL = "" },
+		"with orders in doubt": func(v *cluster.View) { v.Record.Foreign = true },
+	} {
+		r := newShelvingRig(t)
+		if r.must(largeDeletion(0, 40_000)); NextVolume(r.view, hour) == nil || NextVolume(r.view, hour-1) != nil {
+			t.Fatal("a delete is not shelved just when its time is cold")
+		}
+		if spoil(r.view); NextVolume(r.view, hour) != nil {
+			t.Errorf("it is shelved %s", name)
+		}
+	}
 }
 
 func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {

@@ -78,7 +78,7 @@ type salvager struct {
 	catalog   *catalog.Catalog // the copy's, as far as its log has been replayed
 	waiting   map[destination]*batch.Points
 	changes   trail.Batcher    // those that wait for their points to be sent
-	erasures  catalog.Erasures // the whole cluster's
+	erasures  catalog.Erasures // all that may hide a point of the copy
 	leftover  quarantine.Leftover
 	group     timeline.GroupID // the copy's
 	rebuiltAt int64            // as the copy knew it
@@ -153,7 +153,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	settings := &s.agent.View().Settings
 	v := &salvager{
 		Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, floor: surplus.Floor, waiting: map[destination]*batch.Points{},
-		erasures: erasuresOf(&s.agent.View().Edits), fields: s.agent.View().SharedFields(surplus.RebuiltAt),
+		fields: s.agent.View().SharedFields(surplus.RebuiltAt),
 	}
 	if own := s.agent.View().Node(s.agent.Identity.Name); v.fields < point.MaxFields && own != nil && own.MayKnowMore() {
 		return v.leftover, quarantine.NotYet(time.Second) // Control may yet take those fields back.
@@ -167,6 +167,9 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	}
 	defer v.engine.Close()
 	v.catalog, v.damaged = v.engine.Catalog(), damaged
+	if v.erasures, err = v.findErasures(); err != nil {
+		return v.leftover, err
+	}
 	v.job = s.host.Scheduler.Begin(admit.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
@@ -338,14 +341,26 @@ func (v *salvager) offerFrom(from int64) annex.Visit {
 	}
 }
 
-func erasuresOf(edits *cluster.Edits) (all catalog.Erasures) {
-	for deleted := range edits.Deletes(0) {
-		for _, meter := range deleted.Meters {
+// findErasures returns those of all the deletes in the view. The shelved ones may have millions of meters, so they count only for the
+// ids that the copy's group has ever had, and only if they reach the copy's hot time.
+func (v *salvager) findErasures() (all catalog.Erasures, _ error) {
+	view, lists := v.agent.View(), v.shelf.Lists()
+	own := slices.DeleteFunc(view.Timeline.Touching(point.Selector{To: math.MaxInt64}), func(p *timeline.Partition) bool { return p.Group != v.group })
+	for deleted := range view.Edits.Deletes(0) {
+		meters := deleted.Meters
+		if deleted.Shelved != nil && deleted.To > v.catalog.Below {
+			listed, err := lists(deleted)
+			if err != nil {
+				return nil, err
+			}
+			meters = timeline.MetersIn(own, listed)
+		}
+		for _, meter := range meters {
 			all = append(all, catalog.Erasure{Meter: meter, Edit: deleted.Number, From: deleted.From, To: deleted.To})
 		}
 	}
 	all.Sort()
-	return all
+	return all, nil
 }
 
 // offer sends a point, which the copy had under some partition, to the group that owns it. One that has been erased is not lost,

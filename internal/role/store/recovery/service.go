@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/role/shelving"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -45,11 +46,12 @@ type Service struct {
 	agent *member.Agent
 	host  *consensus.Host
 	tier  *cold.Tier
+	shelf *shelving.Keeper
 }
 
 // Start returns a store's Service, which from now on answers the calls of salvage and serves the host's copies.
-func Start(store Store, agent *member.Agent, host *consensus.Host, tier *cold.Tier) *Service {
-	s := &Service{store: store, rt: agent.Runtime, log: agent.Log, agent: agent, host: host, tier: tier}
+func Start(store Store, agent *member.Agent, host *consensus.Host, tier *cold.Tier, shelf *shelving.Keeper) *Service {
+	s := &Service{store: store, rt: agent.Runtime, log: agent.Log, agent: agent, host: host, tier: tier, shelf: shelf}
 	host.Quarantine.Salvage = s.Salvage
 	host.Quarantine.NewRefusals = func() quarantine.Refusals {
 		return refusals{map[uint64]entry.Refusals{}}
