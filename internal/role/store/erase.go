@@ -117,7 +117,7 @@ func (s *Store) serveErase(req *rpc.Request) ([]byte, error) {
 		return nil, err
 	case m.Catalog().Erased < number:
 		return nil, rpc.Errorf(rpc.NotFound, "delete %d is not on record", number)
-	case slices.ContainsFunc(m.Catalog().Erasures, func(e catalog.Erasure) bool { return e.Edit == number && e.Cut }):
+	case slices.ContainsFunc(m.Catalog().Erasures.Terms(), func(e catalog.Erasure) bool { return e.Edit == number && e.Cut }):
 		return nil, rpc.Errorf(rpc.Conflict, "delete %d has failed: %s", number, cluster.CutBucket)
 	}
 	return nil, nil

@@ -73,8 +73,8 @@ func lullOf(view *cluster.View, group timeline.GroupID, c *catalog.Catalog, ende
 	for _, n := range c.Notices {
 		lull.Since = max(lull.Since, n.Posted+1)
 	}
-	for i := range c.Erasures {
-		lull.ErasedBefore = max(lull.ErasedBefore, c.Erasures[i].Posted+1)
+	if c.Erasures.Len() > 0 {
+		lull.ErasedBefore = c.Erasures.LastPosted() + 1
 	}
 	return lull
 }

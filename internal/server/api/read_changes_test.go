@@ -125,16 +125,16 @@ func TestTheFeedOfALongListTellsOfEveryDelete(t *testing.T) {
 	for i := range 9000 {
 		form.Add("meter", fmt.Sprintf("m%04d", i))
 	}
-	rig.takeEverywhere(catalog.Edited{Erasures: catalog.Erasures{{Meter: "m5000x", To: 700e9, Posted: 710e9}, {Meter: "m8999", To: 700e9, Posted: 710e9}}})
+	rig.takeEverywhere(catalog.Edited{Erasures: catalog.Erasures{{Meter: "m5000x", To: 700e9, Posted: 710e9}, {Meter: "m8999", To: 700e9, Posted: 710e9}}.Table()})
 	rig.requireReread(form.Encode(), `{"start":"m8999","end":"m8999\u0000","from":0,"to":700,"erased":true}`)
 }
 
 func TestAnErasedRangeHasNothingThatMayRemain(t *testing.T) {
 	const meter = `{"start":"m","end":"m\u0000",`
 	rig := newFeedRig(t)
-	rig.takeEverywhere(catalog.Edited{Erasures: catalog.Erasures{{Meter: "m", From: 610e9, To: 620.5e9, Posted: 710e9}}})
+	rig.takeEverywhere(catalog.Edited{Erasures: catalog.Erasures{{Meter: "m", From: 610e9, To: 620.5e9, Posted: 710e9}}.Table()})
 	rig.requireReread("meter=m", meter+`"from":610,"to":620,"erased":true},`+meter+`"from":620,"to":621}`)
-	rig.takeEverywhere(catalog.Edited{Bucket: 60e9, Erasures: catalog.Erasures{{Meter: "m", From: 130e9, To: 550e9, Posted: 710e9, Cut: true, Below: 480e9}}})
+	rig.takeEverywhere(catalog.Edited{Bucket: 60e9, Erasures: catalog.Erasures{{Meter: "m", From: 130e9, To: 550e9, Posted: 710e9, Cut: true, Below: 480e9}}.Table()})
 	rig.requireReread("meter=m", meter+`"from":130,"to":550,"erased":true},`+meter+`"from":120,"to":180}`)
 }
 
@@ -146,7 +146,7 @@ func TestAGroupTellsOnlyOfItsOwnPartOfADelete(t *testing.T) {
 	})]
 	erasure := catalog.Erasure{Meter: p.Keys.Start + "0", From: p.Until - 5e9, To: p.Until + 5e9, Posted: 710e9, Below: 1}
 	rig.takeEverywhere(catalog.Edited{})
-	rig.Edited[p.Group] = catalog.Edited{Erasures: catalog.Erasures{erasure}}
+	rig.Edited[p.Group] = catalog.Edited{Erasures: catalog.Erasures{erasure}.Table()}
 	rig.requireReread("prefix=", fmt.Sprintf(`{"start":%q,"end":"%[1]s\u0000","from":%d,"to":%d,"erased":true}`, erasure.Meter, erasure.From/1e9, p.Until/1e9))
 }
 
@@ -156,7 +156,7 @@ func TestTheRangesOfALargeDeleteCountAgainstTheRoutersMemory(t *testing.T) {
 		erasures[i] = catalog.Erasure{Meter: fmt.Sprintf("m%0120d", i), To: 60e9, Posted: 710e9}
 	}
 	rig.takeEverywhere(catalog.Edited{})
-	rig.Edited[rig.Current.Timeline.Place([]byte("m"), 0).Group] = catalog.Edited{Erasures: erasures}
+	rig.Edited[rig.Current.Timeline.Place([]byte("m"), 0).Group] = catalog.Edited{Erasures: erasures.Table()}
 	if _, body, err := rig.ask("/v1/changes?precision=s&from=700&prefix="); err != nil || strings.Count(body, "erased") != len(erasures) || !json.Valid([]byte(body)) {
 		t.Errorf("the answer has %d ranges, and %v", strings.Count(body, "erased"), err)
 	}
@@ -183,7 +183,7 @@ func TestAGroupThatErasesAPartOfAColdBucketHasAllOfItReread(t *testing.T) {
 	erasure := catalog.Erasure{Meter: p.Keys.Start + "0", From: bucket, To: bucket + 60e9, Posted: 710e9}
 	for _, owner := range []timeline.GroupID{p.Group, rig.Current.Timeline.Place([]byte(erasure.Meter), p.Until).Group} {
 		rig.takeEverywhere(catalog.Edited{})
-		rig.Edited[owner] = catalog.Edited{Erasures: catalog.Erasures{erasure}}
+		rig.Edited[owner] = catalog.Edited{Erasures: catalog.Erasures{erasure}.Table()}
 		if _, body, _ := rig.ask("/v1/changes?precision=s&from=700&prefix="); !strings.Contains(body, fmt.Sprintf(`"from":%d,"to":%d}`, erasure.From/1e9, erasure.To/1e9)) {
 			t.Errorf("no range of group %d has the whole bucket: %s", owner, body)
 		}

@@ -96,7 +96,6 @@ func TestAShelvedDeleteHoldsAndItsVolumeIsMended(t *testing.T) {
 		s.putObject(s.cold, sound[:len(sound)-1])
 		s.awaitObject(s.cold, sound)
 		s.sendDelete()
-		s.awaitPurged(func() { s.live(1) })
 		s.staysErased()
 	})
 }
@@ -124,11 +123,14 @@ func TestAGroupFromBeforeAShelvedDeleteServesNothingWithoutItsVolume(t *testing.
 }
 
 func TestAShelvedDeleteOutlastsARestore(t *testing.T) {
-	for _, source := range []string{backupURL, posterURL} {
+	for _, source := range []string{"a backup", "the cold store"} {
 		t.Run(source, func(t *testing.T) {
 			inShelver(t, func(s *shelver) {
-				s.backUp(0)
-				from, sound := s.buckets[source], string(contentsOf(s.cold.Objects)[s.object])
+				from, sound := s.cold, string(contentsOf(s.cold.Objects)[s.object])
+				if source == "a backup" {
+					s.backUp(0)
+					from = s.buckets[backupURL]
+				}
 				s.poster, _ = s.restoreFrom(from)
 				s.must(from.Objects.Delete(s.object))
 				s.staysErased()

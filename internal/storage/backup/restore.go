@@ -205,7 +205,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 		}
 	}
 	p.erasedByAll = min(p.erasedByAll, m.Erased)
-	for _, e := range m.Erasures {
+	for _, e := range m.Erasures.Terms() {
 		p.erasing[e.Edit] = true
 	}
 	origin := &cluster.Origin{URL: p.url, Manifest: name, Sealed: max(m.Mirrored, m.Below), Early: m.MirroredOnTime()}

@@ -33,6 +33,6 @@ func (c *Edited) mayHold(a Annex, e Erasure) bool {
 func (c *Catalog) AnnexToPurge(period int64) int {
 	return slices.IndexFunc(c.Annexes, func(a Annex) bool {
 		return c.Format >= cluster.Format4 && a.FirstDate+period < c.Below &&
-			slices.ContainsFunc(c.Erasures, func(e Erasure) bool { return max(e.To, e.Posted+period) < c.Below && c.mayHold(a, e) })
+			slices.ContainsFunc(c.Erasures.Terms(), func(e Erasure) bool { return max(e.To, e.Posted+period) < c.Below && c.mayHold(a, e) })
 	})
 }

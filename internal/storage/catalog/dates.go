@@ -41,10 +41,14 @@ func (c *Catalog) dateAt(now, floor int64) int64 { return max(now, floor, cmp.Or
 // takeDate records the date of a posting. The first one brings back the erasures and notices that earlier postings have carried ahead.
 func (c *Edited) takeDate(date int64) {
 	if c.Dated == 0 && date != 0 {
-		c.Erasures, c.Notices = slices.Clone(c.Erasures), slices.Clone(c.Notices)
-		for i := range c.Erasures {
-			c.Erasures[i].Posted = min(c.Erasures[i].Posted, date)
+		if c.Erasures.LastPosted() > date {
+			all := Erasures(slices.Collect(c.Erasures.All()))
+			for i := range all {
+				all[i].Posted = min(all[i].Posted, date)
+			}
+			c.Erasures = all.Table()
 		}
+		c.Notices = slices.Clone(c.Notices)
 		for i := range c.Notices {
 			c.Notices[i].Posted = min(c.Notices[i].Posted, date)
 		}

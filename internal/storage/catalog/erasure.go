@@ -1,11 +1,7 @@
 package catalog
 
 import (
-	"cmp"
-	"iter"
 	"slices"
-	"sort"
-	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -15,8 +11,8 @@ import (
 // Edited is what a catalog keeps of the cluster's imports, replaces and deletes. docs/formats/edits.md has the rules.
 type Edited struct {
 	// Erasures are the group's part of all the deletes up to the number Erased. Each stays until its time has expired.
-	Erasures Erasures `json:"erasures,omitempty"`
-	Erased   uint64   `json:"erased,omitempty"`
+	Erasures ErasureTable `json:"erasures,omitzero"`
+	Erased   uint64       `json:"erased,omitempty"`
 	// Bucket is the width of the cold buckets, of which an erasure hides only whole ones.
 	Bucket int64  `json:"bucket,omitempty"`
 	Claims Claims `json:"claims,omitempty"`
@@ -55,86 +51,12 @@ func (e Erasure) cutsBucket(c *Catalog, bucket int64) bool {
 	})
 }
 
-// Erasures are in order of meter, and then of edit.
+// Erasures are a few, such as those of one meter.
 type Erasures []Erasure
 
-// Sort puts the erasures in order. Those of each meter must be in order of edit already.
-func (all Erasures) Sort() {
-	slices.SortStableFunc(all, func(a, b Erasure) int { return strings.Compare(a.Meter, b.Meter) })
-}
-
-// with returns a new list that also has some of later edits. It runs within Apply, and sorting a million would stop the group's writes.
-func (all Erasures) with(later Erasures) Erasures {
-	joined := make(Erasures, 0, len(all)+len(later))
-	for _, e := range later {
-		before := sort.Search(len(all), func(i int) bool { return all[i].Meter > e.Meter })
-		joined, all = append(append(joined, all[:before]...), e), all[before:]
-	}
-	return append(joined, all...)
-}
-
-// Without returns those that another list lacks.
-func (all Erasures) Without(other Erasures) (lacked Erasures) {
-	for _, e := range all {
-		for len(other) > 0 && compareErasures(other[0], e) < 0 {
-			other = other[1:]
-		}
-		if len(other) == 0 || compareErasures(other[0], e) != 0 {
-			lacked = append(lacked, e)
-		}
-	}
-	return lacked
-}
-
-func compareErasures(a, b Erasure) int {
-	return cmp.Or(strings.Compare(a.Meter, b.Meter), cmp.Compare(a.Edit, b.Edit))
-}
-
-// Of returns those of one meter.
-func (all Erasures) Of(meter []byte) Erasures {
-	first := sort.Search(len(all), func(i int) bool { return all[i].Meter >= string(meter) })
-	end := first
-	for end < len(all) && all[end].Meter == string(meter) {
-		end++
-	}
-	return all[first:end]
-}
-
-// In returns those of a range of ids.
-func (all Erasures) In(keys point.KeyRange) Erasures {
-	all = all[sort.Search(len(all), func(i int) bool { return all[i].Meter >= keys.Start }):]
-	return all[:sort.Search(len(all), func(i int) bool { return keys.End != "" && all[i].Meter >= keys.End })]
-}
-
-// Touching yields, in order, those that have some of a selector's meters and time.
-func (all Erasures) Touching(sel point.Selector) iter.Seq[*Erasure] {
-	return func(yield func(*Erasure) bool) {
-		each := func(some Erasures) bool {
-			for i := range some {
-				if some[i].overlaps(sel.From, sel.To) && !yield(&some[i]) {
-					return false
-				}
-			}
-			return true
-		}
-		if len(sel.Meters) == 0 || len(all) == 0 {
-			each(all.In(sel.Keys))
-			return
-		}
-		for _, meter := range sel.Meters {
-			if !each(all.Of([]byte(meter))) {
-				return
-			}
-		}
-	}
-}
-
-// Touch reports whether any has some of a selector's meters and time.
-func (all Erasures) Touch(sel point.Selector) bool {
-	for range all.Touching(sel) {
-		return true
-	}
-	return false
+// Overlap reports whether any of them, whatever its meter, has some of a time.
+func (all Erasures) Overlap(from, to int64) bool {
+	return slices.ContainsFunc(all, func(e Erasure) bool { return e.overlaps(from, to) })
 }
 
 // Hide reports whether any of them, whatever its meter, hides a row of some time and rank.
@@ -164,18 +86,21 @@ func (c *Edited) Hidden(meter []byte, rank uint64) (spans []point.Span) {
 
 // Shows reports whether no later delete has erased a change.
 func (c *Edited) Shows(change *trail.Change) bool {
-	return len(c.Erasures) == 0 || !change.Within(c.Hidden([]byte(change.Meter), change.Edit))
+	return c.Erasures.Len() == 0 || !change.Within(c.Hidden([]byte(change.Meter), change.Edit))
 }
 
 // Unpurged reports whether a segment may have rows that are hidden.
 func (c *Edited) Unpurged(s Segment) bool {
-	return s.Erased < c.Erased && slices.ContainsFunc(c.Erasures.In(s.Keys()), s.MayHold)
+	return s.Erased < c.Erased && c.Erasures.Has(s.Keys(), s.Predates)
 }
 
 // MayHold reports whether the segment may have rows that an erasure hides.
 func (s Segment) MayHold(e Erasure) bool {
-	return e.Edit > s.Erased && e.overlaps(s.From, s.To) && s.Keys().Contains([]byte(e.Meter))
+	return s.Predates(&e) && s.Keys().Contains([]byte(e.Meter))
 }
+
+// Predates is MayHold, whatever the erasure's meter.
+func (s Segment) Predates(e *Erasure) bool { return e.Edit > s.Erased && e.overlaps(s.From, s.To) }
 
 // Closes reports whether an erasure or a claim has closed a point's time to the open window.
 func (c *Edited) Closes(meter []byte, time int64) bool {
@@ -210,8 +135,7 @@ func erase(c *Catalog, e *Edit, floor int64) {
 	if len(added) == 0 {
 		return
 	}
-	added.Sort()
-	c.Erasures, c.Bucket = c.Erasures.with(added), e.Bucket
+	c.Erasures, c.Bucket = c.Erasures.with(added.Table()), e.Bucket
 	c.Postings++
 	if c.Dated != 0 {
 		c.Dated = date
@@ -229,11 +153,10 @@ func (c *Catalog) inheritErasures(lost *Catalog) {
 	}
 	c.Erased, c.LastEdit = max(c.Erased, lost.Erased), max(c.LastEdit, lost.LastEdit)
 	lacked := lost.Erasures.Without(c.Erasures)
-	if len(lacked) == 0 {
+	if lacked.Len() == 0 {
 		return
 	}
-	all := slices.Concat(c.Erasures, lacked)
-	slices.SortFunc(all, compareErasures)
+	all := Erasures(slices.AppendSeq(slices.Collect(c.Erasures.All()), lacked.All())).Table()
 	c.Erasures, c.Bucket, c.EditedUntil = all, lost.Bucket, max(c.EditedUntil, lost.EditedUntil)
 	c.Postings++
 }
@@ -241,7 +164,7 @@ func (c *Catalog) inheritErasures(lost *Catalog) {
 // cutBy reports whether an erasure that a handover's snapshot lacked begins or ends within its time. A summary cannot be hidden in part.
 func (c *Edited) cutBy(handover *Edit) bool {
 	inside := point.Span{From: handover.From + 1, To: handover.To}
-	return slices.ContainsFunc(c.Erasures, func(e Erasure) bool {
+	return slices.ContainsFunc(c.Erasures.Terms(), func(e Erasure) bool {
 		return handover.Segment != nil && e.Edit > handover.Segment.Erased && (inside.Contains(e.From) || inside.Contains(e.To))
 	})
 }
@@ -255,19 +178,46 @@ func settleEdited(c *Catalog) {
 	if len(c.Annexes) > 0 {
 		gone = min(gone, c.Annexes[0].Origin())
 	}
-	if expired := func(e Erasure) bool { return e.To <= gone && e.Posted < gone }; slices.ContainsFunc(c.Erasures, expired) {
-		c.Erasures = slices.DeleteFunc(slices.Clone(c.Erasures), expired)
+	if expired := func(e *Erasure) bool { return e.To <= gone && e.Posted < gone }; c.Erasures.anyTerms(expired) {
+		c.Erasures = tableOf(c.Erasures.Where(point.KeyRange{}, func(e *Erasure) bool { return !expired(e) }))
 	}
 	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim Claim) bool { return claim.To <= c.Below })
 	c.Notices = slices.DeleteFunc(slices.Clone(c.Notices), func(n Notice) bool { return n.Posted < c.Below })
 }
 
-// Residue says which of a catalog's files may still have values that the erasure hides. It is empty if none may.
-func (e Erasure) Residue(c *Catalog) string {
+// Residues says, for each of some sorted deletes that has any, which of the catalog's files may still have values that it hides.
+func (c *Catalog) Residues(deletes []uint64) map[uint64]string {
+	residues := map[uint64]string{}
+	isOpen := func(e *Erasure) bool {
+		_, asked := slices.BinarySearch(deletes, e.Edit)
+		return asked && residues[e.Edit] == ""
+	}
+	for _, terms := range c.Erasures.Terms() {
+		if !isOpen(&terms) {
+			continue
+		}
+		if residue := c.hotResidue(terms); residue != "" {
+			residues[terms.Edit] = residue
+		}
+	}
+	// Only for a segment do the meters matter. A delete's first one there settles it.
+	terms := c.Erasures.Terms()
+	suspected := make([]bool, len(terms))
+	for _, s := range slices.Concat(c.Segments, c.Merging) {
+		for i := range terms {
+			suspected[i] = s.Predates(&terms[i]) && isOpen(&terms[i])
+		}
+		for _, i := range c.Erasures.termsIn(s.Keys(), suspected) {
+			residues[terms[i].Edit] = "cold segments that have yet to be rewritten"
+		}
+	}
+	return residues
+}
+
+func (c *Catalog) hotResidue(e Erasure) string {
 	inBlock := func(b Block) bool { return b.overlaps(e.From, e.To) }
-	inAnnex := func(a Annex) bool { return c.mayHold(a, e) }
 	inCopy := func(copied Copy) bool { return inBlock(copied.Block) }
-	inSegment := func(s Segment) bool { return s.MayHold(e) }
+	inAnnex := func(a Annex) bool { return c.mayHold(a, e) }
 	switch {
 	case e.To > c.Below:
 		return "hot time"
@@ -275,8 +225,6 @@ func (e Erasure) Residue(c *Catalog) string {
 		return "a block that is partly hot"
 	case slices.ContainsFunc(c.Annexes, inAnnex) || slices.ContainsFunc(c.AnnexCopies, func(a AnnexCopy) bool { return inAnnex(a.Annex) }):
 		return "late points that the change feed still reaches"
-	case slices.ContainsFunc(c.Segments, inSegment) || slices.ContainsFunc(c.Merging, inSegment):
-		return "cold segments that have yet to be rewritten"
 	}
 	return ""
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
@@ -19,26 +20,23 @@ var errBadErasures = errors.New("its erasures are malformed")
 
 // packedErasures returns the erasures as bytes, or nil if they are to be spelled as a list.
 func (c *Catalog) packedErasures() []byte {
-	if len(c.Erasures) < ManyErasures || c.Format < cluster.FormatShelf {
+	t := &c.Erasures
+	if t.Len() < ManyErasures || c.Format < cluster.FormatShelf {
 		return nil
 	}
-	// The erasures of one delete differ only in their meters, so all else is spelled once.
-	places := map[Erasure]int{}
-	packed, last := binary.AppendUvarint(make([]byte, 0, 8*len(c.Erasures)), uint64(len(c.Erasures))), ""
-	for _, e := range c.Erasures {
-		shared := 0
-		for shared < min(len(last), len(e.Meter)) && last[shared] == e.Meter[shared] {
+	packed := binary.AppendUvarint(make([]byte, 0, 8*t.Len()), uint64(len(t.terms)))
+	for _, terms := range t.terms {
+		packed = terms.appendTerms(packed)
+	}
+	packed = binary.AppendUvarint(packed, uint64(t.Len()))
+	last := ""
+	for i, row := range t.rows {
+		meter, shared := t.meter(i), 0
+		for shared < min(len(last), len(meter)) && last[shared] == meter[shared] {
 			shared++
 		}
-		packed = binary.AppendUvarint(binary.AppendUvarint(packed, uint64(shared)), uint64(len(e.Meter)-shared))
-		packed = append(packed, e.Meter[shared:]...)
-		last, e.Meter = e.Meter, ""
-		if place, known := places[e]; known {
-			packed = binary.AppendUvarint(packed, uint64(place))
-		} else {
-			packed = e.appendTerms(binary.AppendUvarint(packed, uint64(len(places))))
-			places[e] = len(places)
-		}
+		packed = binary.AppendUvarint(binary.AppendUvarint(packed, uint64(shared)), uint64(len(meter)-shared))
+		packed, last = binary.AppendUvarint(append(packed, meter[shared:]...), uint64(row.terms)), meter
 	}
 	return packed
 }
@@ -53,30 +51,45 @@ func (e Erasure) appendTerms(dst []byte) []byte {
 	return append(dst, 0)
 }
 
+func (t *ErasureTable) unpack(packed []byte) error {
+	r := varint.Reader{Rest: packed}
+	t.terms = make(Erasures, r.Below(len(r.Rest)))
+	for i := range t.terms {
+		t.terms[i] = Erasure{Edit: uint64(r.Int()), From: r.Int(), To: r.Int(), Posted: r.Int(), Below: r.Int(), Cut: r.Below(2) == 1}
+	}
+	t.rows = make([]erasureRow, r.Below(len(r.Rest)))
+	var ids, meter []byte
+	for i := range t.rows {
+		meter = append(meter[:r.Below(len(meter)+1)], r.Bytes()...)
+		if i == 0 {
+			ids = make([]byte, 0, len(meter)*len(t.rows)) // Ids mostly have one length.
+		}
+		ids = append(ids, meter...)
+		t.rows[i] = erasureRow{uint32(len(ids)), uint32(r.Below(len(t.terms)))}
+	}
+	if t.ids = string(ids); r.Bad || len(r.Rest) > 0 {
+		return errBadErasures
+	}
+	return nil
+}
+
+// IsZero lets JSON leave out an empty table.
+func (t ErasureTable) IsZero() bool { return t.Len() == 0 }
+
+// MarshalJSON spells a list.
+func (t ErasureTable) MarshalJSON() ([]byte, error) { return json.Marshal(slices.Collect(t.All())) }
+
 // UnmarshalJSON reads a list, or a string of packed erasures.
-func (all *Erasures) UnmarshalJSON(text []byte) error {
+func (t *ErasureTable) UnmarshalJSON(text []byte) error {
 	if !bytes.HasPrefix(text, []byte(`"`)) {
-		return json.Unmarshal(text, (*[]Erasure)(all))
+		var list Erasures
+		err := json.Unmarshal(text, &list)
+		*t = list.Table()
+		return err
 	}
 	var packed []byte
 	if err := json.Unmarshal(text, &packed); err != nil {
 		return err
 	}
-	r := varint.Reader{Rest: packed}
-	*all = make(Erasures, r.Below(len(packed)))
-	var terms []Erasure
-	var meter []byte
-	for i := range *all {
-		meter = append(meter[:r.Below(len(meter)+1)], r.Bytes()...)
-		place := r.Below(len(terms) + 1)
-		if place == len(terms) {
-			terms = append(terms, Erasure{Edit: uint64(r.Int()), From: r.Int(), To: r.Int(), Posted: r.Int(), Below: r.Int(), Cut: r.Below(2) == 1})
-		}
-		(*all)[i] = terms[place]
-		(*all)[i].Meter = string(meter)
-	}
-	if r.Bad || len(r.Rest) > 0 {
-		return errBadErasures
-	}
-	return nil
+	return t.unpack(packed)
 }

@@ -32,13 +32,13 @@ func coldUpTo100() *Catalog {
 func TestAnErasureIsTakenOnceAndStaysUntilItsTimeHasExpired(t *testing.T) {
 	c := afterAll(t, coldUpTo100(), erasing(3, 0, 50), erasing(3, 0, 50), erasing(4, 0, 55), erasing(5, 100, 2005))
 	want := Erasures{{"a", 3, 0, 50, 1000, false, 0}, {"a", 4, 0, 55, 1000, true, 0}, {"a", 5, 100, 2005, 1000, false, 0}}
-	if !slices.Equal(c.Erasures, want) || !c.Unpurged(c.Segments[0]) {
+	if !slices.Equal(slices.Collect(c.Erasures.All()), want) || !c.Unpurged(c.Segments[0]) {
 		t.Fatalf("the erasures are %v, want %v", c.Erasures, want)
 	}
-	if c = afterAll(t, c, &Edit{Kind: HandOver, From: 100, To: 3000}); !slices.Equal(c.Erasures, want) {
+	if c = afterAll(t, c, &Edit{Kind: HandOver, From: 100, To: 3000}); !slices.Equal(slices.Collect(c.Erasures.All()), want) {
 		t.Errorf("once they are cold, they are %v", c.Erasures)
 	}
-	if c = afterAll(t, c, &Edit{Kind: Expire, To: 2000}); !slices.Equal(c.Erasures, want[2:]) {
+	if c = afterAll(t, c, &Edit{Kind: Expire, To: 2000}); !slices.Equal(slices.Collect(c.Erasures.All()), want[2:]) {
 		t.Errorf("after the expiry they are %v", c.Erasures)
 	}
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -56,9 +55,7 @@ const MaxNotices = 1 << 15
 // notify adds notices at a date. Past the limit it widens the last one instead, while no reader of the feed can have seen that.
 func (c *Edited) notify(notices []Notice, date, floor int64) {
 	// A reader must not drop for an erasure what it has read for a later replace.
-	for i := range c.Erasures {
-		date = max(date, c.Erasures[i].Posted)
-	}
+	date = max(date, c.Erasures.LastPosted())
 	c.Notices = slices.Clone(c.Notices)
 	for _, n := range JoinNotices(slices.Clone(notices), max(1, MaxNotices-len(c.Notices))) {
 		n.Posted = date
@@ -72,12 +69,10 @@ func (c *Edited) notify(notices []Notice, date, floor int64) {
 
 // NoticesOf yields the notices, those of erasures included, that were posted in a span and touch a selector's meters.
 func (c *Catalog) NoticesOf(sel point.Selector, posted point.Span) iter.Seq[Notice] {
-	sel.From, sel.To = 0, math.MaxInt64
+	isNew := func(e *Erasure) bool { return posted.Contains(e.Posted) }
 	return func(yield func(Notice) bool) {
-		for e := range c.Erasures.Touching(sel) {
-			if posted.Contains(e.Posted) && !c.tellOf(e, yield) {
-				return
-			}
+		if !c.Erasures.selected(sel, isNew, func(e Erasure) bool { return c.tellOf(&e, yield) }) {
+			return
 		}
 		for _, n := range c.Notices {
 			if posted.Contains(n.Posted) && sel.Touches(n.Keys()) && !yield(n) {

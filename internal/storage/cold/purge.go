@@ -58,10 +58,8 @@ func isMerging(c *catalog.Catalog, s segment) bool {
 // purgeSegment takes the erased rows out of a segment. If it has none, only its Erased rises.
 func (k *Keeper) purgeSegment(s segment) error {
 	r, sel := k.newRevision(s, new(Piece)), selectorOf(s)
-	for _, e := range r.catalog.Erasures.In(s.Keys()) {
-		if s.MayHold(e) {
-			sel.Meters = append(sel.Meters, e.Meter)
-		}
+	for e := range r.catalog.Erasures.Where(s.Keys(), s.Predates) {
+		sel.Meters = append(sel.Meters, e.Meter)
 	}
 	sel.Meters = slices.Compact(sel.Meters)
 	found, err := r.compare(sel)

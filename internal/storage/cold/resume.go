@@ -66,7 +66,7 @@ func (k *Keeper) resume() error {
 func (k *Keeper) withoutOwnErasures(lost *catalog.Catalog) (*catalog.Catalog, error) {
 	rest := *lost
 	rest.Erasures = lost.Erasures.Without(k.catalog.Erasures)
-	if len(rest.Erasures) >= catalog.ManyErasures && k.catalog.Erased < k.group.Portrait().Edits.LastDelete {
+	if rest.Erasures.Len() >= catalog.ManyErasures && k.catalog.Erased < k.group.Portrait().Edits.LastDelete {
 		return nil, catalog.ErrOvertaken
 	}
 	return &rest, nil

@@ -95,7 +95,7 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 // a longer retention may still want the time for writes and imports.
 func (k *Keeper) leavesOpen(bound int64) bool {
 	c := k.catalog
-	toPurge := slices.ContainsFunc(c.Erasures, func(e catalog.Erasure) bool { return e.To <= bound })
+	toPurge := slices.ContainsFunc(c.Erasures.Terms(), func(e catalog.Erasure) bool { return e.To <= bound })
 	return c.Below == 0 && c.HotFrom() >= bound && !k.coldWanted.Load() && !toPurge && k.neverHadTimeBelow(bound)
 }
 

@@ -29,7 +29,7 @@ func hideErased[T block.Piece](s *Snapshot, stored point.Cursor[T], sel point.Se
 		return stored
 	}
 	sel, s = s.withFields(sel), s.share()
-	erased := func(meter []byte) bool { return c.Erasures.Of(meter).Touch(point.Selector{From: sel.From, To: sel.To}) }
+	erased := func(meter []byte) bool { return c.Erasures.Of(meter).Overlap(sel.From, sel.To) }
 	return &sharingCursor[T]{block.Substitute(stored, sel, erased, func(meter string) point.Cursor[T] {
 		own := sel
 		own.Meters = []string{meter}

@@ -2,6 +2,7 @@ package purge
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -86,14 +87,8 @@ func (f *folderProof) step(p *Prover, s subject) string {
 }
 
 // heldBy returns those of some deletes whose values may be in a file of a catalog.
-func heldBy(c *catalog.Catalog, deletes []uint64) (held []uint64) {
-	for _, e := range c.Erasures {
-		if _, asked := slices.BinarySearch(deletes, e.Edit); asked && e.Residue(c) != "" {
-			held = append(held, e.Edit)
-		}
-	}
-	slices.Sort(held)
-	return held
+func heldBy(c *catalog.Catalog, deletes []uint64) []uint64 {
+	return slices.Sorted(maps.Keys(c.Residues(deletes)))
 }
 
 func (f *folderProof) list(p *Prover, s subject, folder string, revision uint64) {

@@ -130,13 +130,11 @@ func (p *Prover) checkCatalogs(replicas []*consensus.Replica, deletes []uint64, 
 		p.catalogs[saved.State], p.folders[r].saved = c, c
 		taken, _ := slices.BinarySearch(deletes, c.Erased+1)
 		report.Hold(fmt.Sprintf("store %s has yet to save the delete for group %d", p.host.Name, r.Group), deletes[taken:]...)
-		for _, e := range c.Erasures {
-			if _, asked := slices.BinarySearch(deletes, e.Edit); !asked || report.Held[e.Edit] != "" {
-				continue
-			}
-			if residue := e.Residue(c); residue != "" {
-				report.Hold(fmt.Sprintf("group %d may have values in %s", r.Group, residue), e.Edit)
-			} else if e.Cut {
+		for edit, residue := range c.Residues(report.Unheld(deletes)) {
+			report.Hold(fmt.Sprintf("group %d may have values in %s", r.Group, residue), edit)
+		}
+		for _, e := range c.Erasures.Terms() {
+			if _, asked := slices.BinarySearch(deletes, e.Edit); asked && e.Cut && report.Held[e.Edit] == "" {
 				report.Cut = append(report.Cut, e.Edit)
 			}
 		}

@@ -77,8 +77,8 @@ type salvager struct {
 	engine    *hot.Engine
 	catalog   *catalog.Catalog // the copy's, as far as its log has been replayed
 	waiting   map[destination]*batch.Points
-	changes   trail.Batcher    // those that wait for their points to be sent
-	erasures  catalog.Erasures // all that may hide a point of the copy
+	changes   trail.Batcher        // those that wait for their points to be sent
+	erasures  catalog.ErasureTable // all that may hide a point of the copy
 	leftover  quarantine.Leftover
 	group     timeline.GroupID // the copy's
 	rebuiltAt int64            // as the copy knew it
@@ -343,7 +343,8 @@ func (v *salvager) offerFrom(from int64) annex.Visit {
 
 // findErasures returns those of all the deletes in the view. The shelved ones may have millions of meters, so they count only for the
 // ids that the copy's group has ever had, and only if they reach the copy's hot time.
-func (v *salvager) findErasures() (all catalog.Erasures, _ error) {
+func (v *salvager) findErasures() (catalog.ErasureTable, error) {
+	var all catalog.Erasures
 	view, lists := v.agent.View(), v.shelf.Lists()
 	own := slices.DeleteFunc(view.Timeline.Touching(point.Selector{To: math.MaxInt64}), func(p *timeline.Partition) bool { return p.Group != v.group })
 	for deleted := range view.Edits.Deletes(0) {
@@ -351,7 +352,7 @@ func (v *salvager) findErasures() (all catalog.Erasures, _ error) {
 		if deleted.Shelved != nil && deleted.To > v.catalog.Below {
 			listed, err := lists(deleted)
 			if err != nil {
-				return nil, err
+				return catalog.ErasureTable{}, err
 			}
 			meters = timeline.MetersIn(own, listed)
 		}
@@ -359,8 +360,7 @@ func (v *salvager) findErasures() (all catalog.Erasures, _ error) {
 			all = append(all, catalog.Erasure{Meter: meter, Edit: deleted.Number, From: deleted.From, To: deleted.To})
 		}
 	}
-	all.Sort()
-	return all, nil
+	return all.Table(), nil
 }
 
 // offer sends a point, which the copy had under some partition, to the group that owns it. One that has been erased is not lost,

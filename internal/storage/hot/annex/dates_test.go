@@ -28,19 +28,19 @@ func TestTheFirstDateBringsBackWhatWasPostedAhead(t *testing.T) {
 	}
 	post("a", ahead, 10e9)
 	post("b", 1e9, 11e9)
-	g.Catalog.Erasures = catalog.Erasures{{Meter: "d", Edit: 1, To: 2e9, Posted: g.Catalog.Posted}}
+	g.Catalog.Erasures = catalog.Erasures{{Meter: "d", Edit: 1, To: 2e9, Posted: g.Catalog.Posted}}.Table()
 	g.Catalog.Format = cluster.Format4
 	post("c", 1e9, 20e9)
 
 	if span := (point.Span{From: 20e9, To: 21e9}); len(slices.Collect(g.Catalog.NoticesOf(point.Selector{}, span))) != 1 {
-		t.Errorf("the erasure is posted at %d", g.Catalog.Erasures[0].Posted)
+		t.Errorf("the erasure is posted at %d", g.Catalog.Erasures.LastPosted())
 	}
-	if g.Catalog.Below = 2e9; g.Catalog.Erasures[0].Residue(g.Catalog) == "" {
+	if g.Catalog.Below = 2e9; g.Catalog.Residues([]uint64{1})[1] == "" {
 		t.Error("the erasure counts as purged")
 	}
 	for kept := 1; ; kept-- {
 		var got []string
-		rows := g.Annexes.Changes(point.Selector{To: 2 * ahead, Fields: 1}, point.Span{From: 20e9, To: 21e9}, nil, block.Merge[point.Series]())
+		rows := g.Annexes.Changes(point.Selector{To: 2 * ahead, Fields: 1}, point.Span{From: 20e9, To: 21e9}, catalog.ErasureTable{}, block.Merge[point.Series]())
 		must(0, block.Each(rows, func(s *point.Series) error {
 			got = append(got, string(s.Meter))
 			return nil
@@ -52,7 +52,7 @@ func TestTheFirstDateBringsBackWhatWasPostedAhead(t *testing.T) {
 			return
 		}
 		var body bytes.Buffer
-		merged, _, err := writeMerged(&body, g.Annexes.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
+		merged, _, err := writeMerged(&body, g.Annexes.Files[kept:], catalog.Purged{}, catalog.ErasureTable{}, func() error { return nil })
 		g.Annexes.Files = append(g.Annexes.Files[:kept], must(Open(must(merged, err), bytes.NewReader(body.Bytes()), "merged", cache)))
 	}
 }

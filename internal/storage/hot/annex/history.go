@@ -72,7 +72,7 @@ func historyOf(files []*File, sel point.Selector) trail.Cursor {
 }
 
 // writeMergedHistory appends the changes of some annexes that are not purged, and returns their size.
-func writeMergedHistory(out io.Writer, inputs []*File, purged catalog.Purged, erasures catalog.Erasures, pause func() error) (int64, error) {
+func writeMergedHistory(out io.Writer, inputs []*File, purged catalog.Purged, erasures catalog.ErasureTable, pause func() error) (int64, error) {
 	w, count := trail.NewWriter(out, trail.Of()), 0
 	err := historyOf(inputs, everything).Each(func(c *trail.Change) error {
 		if !purged.Clears(erasures.Of([]byte(c.Meter)), c.Time, c.Edit) {

@@ -56,7 +56,7 @@ func (v *Version) Join(sel point.Selector, onTime []cursor, merge func(...cursor
 }
 
 // JoinUnerased is Join for meters that have erasures. The cursor must have left out their hidden points already.
-func (v *Version) JoinUnerased(sel point.Selector, erasures catalog.Erasures, onTime cursor) cursor {
+func (v *Version) JoinUnerased(sel point.Selector, erasures catalog.ErasureTable, onTime cursor) cursor {
 	var out point.Series
 	sel.Newest, sel.Milestones = false, false
 	return &mapped{v.Changes(sel, point.Span{To: math.MaxInt64}, erasures, onTime), func(in *point.Series) *point.Series {
@@ -69,16 +69,16 @@ func (v *Version) JoinUnerased(sel point.Selector, erasures catalog.Erasures, on
 // Changes returns the selected points that were posted in a span, and are not erased. They have three more columns: the posted time, in
 // units of catalog.PostedUnit, and the version's halves. It takes in the cursor's points, for which those are Missing. Of a point's rows it gives the last.
 // A span with no end is for those who need versions, so it also has the replaces that changed no value.
-func (v *Version) Changes(sel point.Selector, posted point.Span, erasures catalog.Erasures, onTime cursor) cursor {
+func (v *Version) Changes(sel point.Selector, posted point.Span, erasures catalog.ErasureTable, onTime cursor) cursor {
 	return v.changes(sel, posted, erasures, onTime, false)
 }
 
 // LateChanges is Changes without the points that came on time.
-func (v *Version) LateChanges(sel point.Selector, posted point.Span, erasures catalog.Erasures) cursor {
+func (v *Version) LateChanges(sel point.Selector, posted point.Span, erasures catalog.ErasureTable) cursor {
 	return v.changes(sel, posted, erasures, block.Merge[point.Series](), true)
 }
 
-func (v *Version) changes(sel point.Selector, posted point.Span, erasures catalog.Erasures, onTime cursor, lateOnly bool) cursor {
+func (v *Version) changes(sel point.Selector, posted point.Span, erasures catalog.ErasureTable, onTime cursor, lateOnly bool) cursor {
 	var cursors []cursor
 	for _, f := range v.In(sel) {
 		if latest := latestDate(f, v.Files); min(f.FedFrom(), latest) < posted.To && f.PostedTo > posted.From {
@@ -100,7 +100,7 @@ func (v *Version) changes(sel point.Selector, posted point.Span, erasures catalo
 }
 
 // postedIn is Changes for one file. In place of a long stretch of rows of other postings it gives a milestone, if the selector allows.
-func (f *File) postedIn(sel point.Selector, posted point.Span, latest int64, erasures catalog.Erasures, lateOnly bool) cursor {
+func (f *File) postedIn(sel point.Selector, posted point.Span, latest int64, erasures catalog.ErasureTable, lateOnly bool) cursor {
 	const rowsPerMilestone = 1 << 12
 	fields, own, passed := sel.Fields, f.Fields(), 0
 	allReplaces := posted.To == math.MaxInt64 && f.FirstDate != 0

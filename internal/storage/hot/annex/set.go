@@ -46,8 +46,8 @@ type Set struct {
 	cfg Config
 
 	mu       sync.Mutex
-	named    []catalog.Annex  // the catalog's
-	erasures catalog.Erasures // likewise
+	named    []catalog.Annex      // the catalog's
+	erasures catalog.ErasureTable // likewise
 	current  *Version
 	memory   int64           // the bytes of its files that are only in memory
 	offered  []*File         // to be taken once the catalog has an annex that covers them

@@ -63,7 +63,7 @@ func requireHolds(t *testing.T, v *Version, want points) {
 	t.Helper()
 	sel, scanned, fed, sifted := point.Selector{To: math.MaxInt64, Fields: widest}, points{}, points{}, points{}
 	must(0, block.Each(v.Join(sel, nil, block.Merge), scanned.add))
-	must(0, block.Each(v.Changes(sel, point.Span{To: math.MaxInt64}, nil, block.Merge[point.Series]()), fed.add))
+	must(0, block.Each(v.Changes(sel, point.Span{To: math.MaxInt64}, catalog.ErasureTable{}, block.Merge[point.Series]()), fed.add))
 	for _, f := range v.Files {
 		must(Remains(f.source, f.Bytes, widest, func(s *point.Series, _ point.Version) error { return sifted.add(s) }))
 	}
@@ -110,7 +110,7 @@ func TestAnnexesOfAGrowingClusterAreReadAndMergedTogether(t *testing.T) {
 		// The first stays outside the first merge, whose result therefore has prior fields.
 		for _, kept := range []int{1, 0} {
 			var body bytes.Buffer
-			merged, _, err := writeMerged(&body, v.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
+			merged, _, err := writeMerged(&body, v.Files[kept:], catalog.Purged{}, catalog.ErasureTable{}, func() error { return nil })
 			must(0, err)
 			v.Files = append(v.Files[:kept], must(Open(merged, bytes.NewReader(body.Bytes()), "merged", cache)))
 			requireHolds(t, v, want)

@@ -23,7 +23,7 @@ type rowWriter struct {
 	points, amends int64
 
 	// These are for a merge. doubled counts the rows that were posted as new points, though an earlier row has their point.
-	erasures       catalog.Erasures
+	erasures       catalog.ErasureTable
 	previous, next wholeRow
 	doubled        int64
 }
@@ -164,7 +164,7 @@ func (w *rowWriter) close() (block.Info, error) {
 
 // writeMerged writes the annex that replaces some neighbouring ones, and returns all of its description but the name. Its bytes
 // depend only on the postings and on how far they are purged, and not on how the inputs had grouped them. It calls pause now and then, and ends with its error.
-func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures catalog.Erasures, pause func() error) (merged catalog.Annex, doubled int64, _ error) {
+func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures catalog.ErasureTable, pause func() error) (merged catalog.Annex, doubled int64, _ error) {
 	merged = catalog.Merged(annexesOf(inputs))
 	merged.Purged = merged.Purged.With(purged)
 	var cursors []point.Cursor[block.Columns]
