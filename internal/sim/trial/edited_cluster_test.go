@@ -133,6 +133,9 @@ func (c *editedCluster) isBlind() bool { return c.blind != nil && *c.blind }
 func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 	return through(c, func(h *host) (editors.Answer, error) {
 		blind, expired := c.isBlind(), c.observeCatalogs()
+		if isByPrefix(asked) {
+			c.counts["edits: reads with a token limited by a prefix"]++
+		}
 		if asked.Call == editors.Corrections || asked.Call == editors.OwnCorrections {
 			whole, warned, err := askHistory(h.reader, asked)
 			if blind || c.isBlind() || c.blind != nil && c.controlWasOld && warned {
@@ -161,12 +164,27 @@ func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 
 var errMayBeWrong = errors.New("the answer may rightly be wrong")
 
-// askHistory reads all the pages of a history, which are often small. It also reports whether any had a warning.
-func askHistory(reader *query.Reader, asked editors.Question) (whole editors.Answer, warned bool, _ error) {
+// planOf returns the scan of a question. Half of those about one meter ask for all, with a token whose prefix leaves only that one.
+func planOf(asked editors.Question) (context.Context, plan.Plan) {
 	ctx, q := context.Background(), plan.Plan{Scan: point.Selector{From: asked.From, To: asked.To}, Terms: plan.Terms{Timeout: readTimeout}}
-	if q.Limit = 8 << (uint64(asked.From+asked.To) % 7); len(asked.Meters) < editedMeters {
+	switch {
+	case isByPrefix(asked):
+		ctx = query.WithAccess(ctx, plan.Access{Prefix: asked.Meters[0]})
+	case len(asked.Meters) < editedMeters:
 		q.Meters = asked.Meters
 	}
+	return ctx, q
+}
+
+func isByPrefix(asked editors.Question) bool {
+	isByLabel := asked.Call == editors.Own || asked.Call == editors.OwnCorrections
+	return len(asked.Meters) == 1 && !isByLabel && asked.From/int64(time.Millisecond)%2 == 0
+}
+
+// askHistory reads all the pages of a history, which are often small. It also reports whether any had a warning.
+func askHistory(reader *query.Reader, asked editors.Question) (whole editors.Answer, warned bool, _ error) {
+	ctx, q := planOf(asked)
+	q.Limit = 8 << (uint64(asked.From+asked.To) % 7)
 	if asked.Call == editors.OwnCorrections {
 		ctx = query.WithAccess(ctx, plan.Access{Labels: []plan.Test{plan.Is(editors.Label, asked.Limit.After)}})
 	}
@@ -208,10 +226,7 @@ func revisionsOf(changes []*trail.Change) (revisions []editors.Revision) {
 }
 
 func putQuestion(reader *query.Reader, asked editors.Question) (*query.Answer, error) {
-	ctx, q := context.Background(), plan.Plan{Scan: point.Selector{From: asked.From, To: asked.To}, Terms: plan.Terms{Timeout: readTimeout}}
-	if len(asked.Meters) < editedMeters {
-		q.Meters = asked.Meters
-	}
+	ctx, q := planOf(asked)
 	switch asked.Call {
 	case editors.ByMeter, editors.Totals:
 		return reader.Run(ctx, q.Grouped(plan.Group{Step: asked.Step, ByMeter: asked.Call == editors.ByMeter}, plan.Summary{}))
