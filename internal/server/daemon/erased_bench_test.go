@@ -29,9 +29,9 @@ const fleetSerials, serialsForEachStored = 40_000_000, 400
 
 func serial(n int) string { return fmt.Sprintf("SN%011d", n) }
 
-// BenchmarkAFleetIsErased erases meters all over a fleet, 10,000 to a delete, and times other work before and after.
+// BenchmarkAFleetIsErased erases meters all over a fleet, 50,000 to a delete, and times other work before and after.
 func BenchmarkAFleetIsErased(b *testing.B) {
-	const metersInADelete = 10_000
+	const metersInADelete = 50_000
 	c := localtest.Start(b, local.Config{})
 	f := &erasedFleet{b, localtest.Client(b, c), time.Now().Add(-30 * 24 * time.Hour).Truncate(time.Hour), map[int]bool{}}
 	var lines []byte
