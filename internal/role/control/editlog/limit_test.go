@@ -73,14 +73,28 @@ func TestMetersStayInTheViewWhileAnyNodeMayNeedThemThere(t *testing.T) {
 	}
 }
 
-func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {
-	r := newRig(t)
-	r.view.Edits.Last = 40_000
-	for n := range r.view.Edits.Last {
+// erasedOneByOne returns a rig with so many deletes that are done.
+func erasedOneByOne(t *testing.T, deletes uint64) *rig {
+	r := newShelvingRig(t)
+	r.view.Edits.Last = deletes
+	for n := range deletes {
 		id := fmt.Sprintf("%033d", n)
-		r.view.Edits.Records = append(r.view.Edits.Records, cluster.Edit{EditRequest: deletion(id, 0, hour, id), Number: n + 1})
+		r.view.Edits.Records = append(r.view.Edits.Records, cluster.Edit{EditRequest: deletion(id, 0, hour, id), Number: n + 1, State: cluster.EditDone})
 	}
-	r.must(deletion("next", 0, hour, "a"))
+	r.shelveAll()
+	return r
+}
+
+func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {
+	erasedOneByOne(t, 40_000).must(deletion("next", 0, hour, "a"))
+}
+
+// This is expected to fail. The meters of a delete leave the view, but its record stays, and counts against the limit.
+func TestDeletesThatAreDoneLeaveRoomForMore(t *testing.T) {
+	if _, err := erasedOneByOne(t, 50_000).begin(deletion("next", 0, hour, "a")); rpc.CodeOf(err) == rpc.Conflict {
+		t.Skipf("a known issue: %v", err)
+	}
+	t.Error("the known issue is gone, so let this test require that")
 }
 
 func TestATakenDeleteKeepsItsNumberAndADroppedOneSpendsIt(t *testing.T) {
