@@ -2,10 +2,14 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
@@ -17,6 +21,17 @@ import (
 const ManyErasures = 1024
 
 var errBadErasures = errors.New("its erasures are malformed")
+
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<17))
+		return e
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<32))
+		return d
+	})
+)
 
 // packedErasures returns the erasures as bytes, or nil if they are to be spelled as a list.
 func (c *Catalog) packedErasures() []byte {
@@ -38,7 +53,7 @@ func (c *Catalog) packedErasures() []byte {
 		packed = binary.AppendUvarint(binary.AppendUvarint(packed, uint64(shared)), uint64(len(meter)-shared))
 		packed, last = binary.AppendUvarint(append(packed, meter[shared:]...), uint64(row.terms)), meter
 	}
-	return packed
+	return compressor().EncodeAll(packed, nil)
 }
 
 func (e Erasure) appendTerms(dst []byte) []byte {
@@ -51,7 +66,11 @@ func (e Erasure) appendTerms(dst []byte) []byte {
 	return append(dst, 0)
 }
 
-func (t *ErasureTable) unpack(packed []byte) error {
+func (t *ErasureTable) unpack(frame []byte) error {
+	packed, err := decompressor().DecodeAll(frame, nil)
+	if err != nil {
+		return errBadErasures
+	}
 	r := varint.Reader{Rest: packed}
 	t.terms = make(Erasures, r.Below(len(r.Rest)))
 	for i := range t.terms {
@@ -87,9 +106,9 @@ func (t *ErasureTable) UnmarshalJSON(text []byte) error {
 		*t = list.Table()
 		return err
 	}
-	var packed []byte
-	if err := json.Unmarshal(text, &packed); err != nil {
+	frame, err := base64.StdEncoding.AppendDecode(nil, bytes.Trim(text, `"`))
+	if err != nil {
 		return err
 	}
-	return t.unpack(packed)
+	return t.unpack(frame)
 }
