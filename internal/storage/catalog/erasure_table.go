@@ -214,9 +214,12 @@ func (t *ErasureTable) selected(sel point.Selector, test func(*Erasure) bool, yi
 }
 
 // Touching yields, in order, the erasures that have some of a selector's meters and time.
-func (t ErasureTable) Touching(sel point.Selector) iter.Seq[Erasure] {
+func (t ErasureTable) Touching(sel point.Selector) iter.Seq[Erasure] { return t.TouchingFrom(sel, 0) }
+
+// TouchingFrom is Touching for those of the deletes from some number on.
+func (t ErasureTable) TouchingFrom(sel point.Selector, edit uint64) iter.Seq[Erasure] {
 	return func(yield func(Erasure) bool) {
-		t.selected(sel, func(e *Erasure) bool { return e.overlaps(sel.From, sel.To) }, yield)
+		t.selected(sel, func(e *Erasure) bool { return e.Edit >= edit && e.overlaps(sel.From, sel.To) }, yield)
 	}
 }
 

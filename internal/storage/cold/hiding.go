@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -42,7 +43,12 @@ func (h hiding) spans(meter []byte) (hidden []point.Span) {
 // meters returns the selected meters that may have hidden rows.
 func (h hiding) meters() point.KeyRanges {
 	var meters []point.KeyRange
-	for e := range h.catalog.Erasures.Touching(h.sel) {
+	if len(h.unpurged) == 0 {
+		return nil
+	}
+	// Millions of erasures may be purged already, and only the later ones can hide anything.
+	purged := slices.MinFunc(h.unpurged, func(a, b segment) int { return cmp.Compare(a.Erased, b.Erased) }).Erased
+	for e := range h.catalog.Erasures.TouchingFrom(h.sel, purged+1) {
 		if len(h.spans([]byte(e.Meter))) > 0 {
 			meters = append(meters, point.MeterRange(e.Meter))
 		}

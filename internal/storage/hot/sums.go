@@ -38,7 +38,11 @@ func (s *Snapshot) OpenFrom() int64 {
 
 // SumsOpen reports whether SumOpen may add any point.
 func (s *Snapshot) SumsOpen(sel point.Selector) bool {
-	return sel.To > s.OpenFrom() || len(s.Catalog().EditedMeters(sel)) > 0
+	if sel.To > s.OpenFrom() {
+		return true
+	}
+	sel.From = max(sel.From, s.Catalog().Below)
+	return len(s.Catalog().EditedMeters(sel)) > 0
 }
 
 // SumOpen adds up the selected points that the sums of Blocks leave out. The work is divided into shares, and one call does the share
