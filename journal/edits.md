@@ -116,7 +116,7 @@ With real processes and a hot retention of 20 s, a delete was done about 45 s af
   which 13 of 122 ordinary and moving seeds needed. Those had been excused from the search of the bucket. At first the reason named one object at a time, which took 4 s each, and two seeds ran out of time after about 50.
   A real move would leave far more, so a listing now names up to 1,000.
 
-Deletes that are done still count against the record's limit. A group that is rebuilt from nothing takes its erasures from that record, and without them would let an import fill erased time again.
+Deletes that are done still count against the record's limit, though their meters later went to [a shelf](shelf.md). A group that is rebuilt from nothing takes its erasures from that record, and without them would let an import fill erased time again.
 
 A group with no data deletes its last manifest. That had meant that all its points had expired, but now they may all be erased. In seed 10250200029 of `157ca64ca` only a past drill's manifests were left, and a restore declared
 their points lost. Such a group now keeps its last manifest for as long as another history's is there.

@@ -49,7 +49,16 @@ as soon as it was read from a disk. The history now has that anchor, and a check
 | 387 | 21 ms | 11, 11, 14 ms |
 | All 35,040 | 515 ms | 155, 162, 164 ms |
 
-The machine's load differed between the two columns. What the history adds to the time and the bytes of a large replace was not measured.
-Nor is there a figure for ordinary work. A live point passes no new code, a late one passes one more comparison, and a file with no change has the same bytes as before.
+The machine's load differed between the two columns. On four cores of their own, three later runs took 7.3 to 9.4 ms and 93 to 117 ms. What the history adds to the time and the bytes of a large replace was not measured.
+
+A live point passes no new code, a late one passes one more comparison, and a file with no change has the same bytes as before. `tools/querycost.sh` compared `ec9f9980`, which added the history, with its parent:
+300,000 meters, four cores for the servers, an idle machine, and three runs each in turn. The figures are the servers' milliseconds a second. No reading was corrected in those runs.
+
+| | Before | With history |
+|---|--:|--:|
+| Writes alone | 714, 734, 724 | 674, 692, 753 |
+| Beside 1,500 small queries a second | 2,369, 2,200, 2,236 | 2,228, 2,038, 2,508 |
+
+The host took processor time from the last run, and from no other.
 
 About 200 editing seeds read the history beside faults, and none failed. Eighty of those, all ruinous, came after the last change to the stores.

@@ -2,6 +2,12 @@ package trial
 
 // editBugs break the rules by which deletes and replaces hold, and by which a purge is proved.
 var editBugs = []bug{
+	{"a group goes on without a shelved delete", directed(trialFolder, "TestAGroupFromBeforeAShelvedDeleteServesNothingWithoutItsVolume"), []edit{
+		{"role/shelving/keeper.go", "return volume.Of(e.Number), err", "return volume.Of(e.Number), nil"},
+	}},
+	{"a replace overlooks shelved deletes", directed(trialFolder, "TestAShelvedDeleteHoldsAndItsVolumeIsMended"), []edit{
+		{"role/importer/stage.go", "if !shelved.Any() {", "if shelved.Any() {"},
+	}},
 	{"trust a new leader to know a piece's hot points", directed(trialFolder, "TestASplitBucketIsCompletedUnderANewLeader"), []edit{
 		{"role/store/staging_copies.go", "return may || p.machine.replica.TookOverWithin(age)", "return may && p.machine.replica.TookOverWithin(age)"},
 	}},
