@@ -88,13 +88,19 @@ func FuzzMessages(f *testing.F) {
 
 // FuzzEnergyMessages is FuzzMessages for reports of energy, in either form. A named meter's readings all reach the router as notes.
 func FuzzEnergyMessages(f *testing.F) {
-	rng := rand.New(rand.NewPCG(3, 3))
-	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1, ids), meterPoints(rng, ids[:2], false))
-	c.SetTiers(querytest.Tiers{ColdBelow: begin + 10*bucket})
-	fields := c.Current.Settings.Fields
-	c.Current.Settings.FieldKinds = cluster.FieldKinds{fields[0]: {Quantity: point.Power}, fields[2]: {Quantity: point.Register, Rate: 500, Slack: 1}}
-	ask := func(ctx context.Context, call func([]byte) ([]byte, error)) {
-		for _, c.Current.Format = range []cluster.Format{cluster.FormatSteps - 1, cluster.FormatSteps} {
+	// A page can outlive its query, so no cluster changes its format.
+	var clusters []*querytest.Cluster
+	for _, format := range []cluster.Format{cluster.FormatSteps - 1, cluster.FormatSteps} {
+		rng := rand.New(rand.NewPCG(3, 3))
+		c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1, ids), meterPoints(rng, ids[:2], false))
+		c.SetTiers(querytest.Tiers{ColdBelow: begin + 10*bucket})
+		fields := c.Current.Settings.Fields
+		c.Current.Settings.FieldKinds = cluster.FieldKinds{fields[0]: {Quantity: point.Power}, fields[2]: {Quantity: point.Register, Rate: 500, Slack: 1}}
+		c.Current.Format, clusters = format, append(clusters, c)
+	}
+	ask := func(ctx context.Context, answer func(c *querytest.Cluster, request []byte) ([]byte, error)) {
+		for _, c := range clusters {
+			call := func(request []byte) ([]byte, error) { return answer(c, request) }
 			for field := 0; field <= 2; field += 2 {
 				q := querytest.EnergyQuery{Field: field, Group: plan.Group{Step: time.Duration(bucket)}}
 				q.Meters, q.From, q.To, q.Timeout = slices.Sorted(slices.Values(ids[:2])), begin, end, 20*time.Millisecond
@@ -109,19 +115,23 @@ func FuzzEnergyMessages(f *testing.F) {
 	}
 	var seeds [][]byte
 	var adding sync.Mutex
-	ask(f.Context(), func(request []byte) ([]byte, error) {
+	ask(f.Context(), func(c *querytest.Cluster, request []byte) ([]byte, error) {
 		page, err := c.CallGroup(1, rpc.KindQuery, 0, request)
 		adding.Lock()
 		defer adding.Unlock()
 		seeds = append(seeds, request, page)
 		return page, err
 	})
+	adding.Lock()
 	for _, seed := range seeds {
 		f.Add(seed)
 	}
+	adding.Unlock()
 	f.Fuzz(func(t *testing.T, message []byte) {
-		_, _ = c.CallGroup(1, rpc.KindQuery, 0, message) // It may refuse it.
-		ask(t.Context(), func([]byte) ([]byte, error) { return message, nil })
+		for _, c := range clusters {
+			_, _ = c.CallGroup(1, rpc.KindQuery, 0, message) // It may refuse it.
+		}
+		ask(t.Context(), func(*querytest.Cluster, []byte) ([]byte, error) { return message, nil })
 	})
 }
 
