@@ -17,6 +17,8 @@ type stopwatch struct {
 	conn   net.Conn
 	resent uint32 // by the connection before this call
 	unsent time.Duration
+	// arrived is set if the router had already ended the connection when the answer was first read. All of it was there by then.
+	arrived time.Time
 }
 
 func startStopwatch() (*stopwatch, context.Context) {
@@ -38,6 +40,9 @@ func startStopwatch() (*stopwatch, context.Context) {
 			if info != nil && info.Total_retrans == s.resent {
 				s.unsent = max(0, elapsed-time.Duration(info.Last_data_sent)*time.Millisecond)
 			}
+			if info != nil && info.State != unix.BPF_TCP_ESTABLISHED {
+				s.arrived = time.Now().Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
+			}
 		},
 	})
 }
@@ -46,6 +51,9 @@ func startStopwatch() (*stopwatch, context.Context) {
 func (s *stopwatch) own() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.arrived.IsZero() {
+		return s.unsent + time.Since(s.arrived)
+	}
 	return s.unsent + sinceLastData(s.conn)
 }
 

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"testing"
 	"time"
 )
@@ -43,5 +44,27 @@ func TestTheKernelTellsHowLongAnAnswerLayUnread(t *testing.T) {
 	conn.Close()
 	if unread < delay*9/10 || sinceLastData(conn) != 0 {
 		t.Errorf("it lay unread for %v, and for %v once closed", unread, sinceLastData(conn))
+	}
+}
+
+func TestAnAnswerOfARouterThatHasDiedSinceIsTimedToo(t *testing.T) {
+	router := httptest.NewServer(http.NotFoundHandler())
+	conn, err := net.Dial("tcp", router.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	watch, ctx := startStopwatch()
+	trace := httptrace.ContextClientTrace(ctx)
+	trace.GotConn(httptrace.GotConnInfo{Conn: conn})
+	_, _ = conn.Write([]byte("GET / HTTP/1.1\r\nHost: a\r\n\r\n"))
+	if _, err = conn.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	router.Close()
+	time.Sleep(delay)
+	trace.GotFirstResponseByte()
+	conn.Close()
+	if own := watch.own(); own < delay*9/10 {
+		t.Errorf("the load's own part is %v", own)
 	}
 }
