@@ -11,4 +11,8 @@
 
 The ranges are known only at the answer's end, where JSON has them. A table's `Wattshed-Reread` is therefore set once the table is whole.
 
+**The first fix had a hole.** It learnt what is cold from the groups' first pages. But the feed does not ask [a group that has a lull](a-dead-group-stops-the-feed-of-former-meters.md), and the group that the meter has left gets one within about two late windows of an edit's end. A consumer that lagged by that much got the row alone again. The script follows promptly, so it showed this only on a busy machine, as (3, 330) against a read's (2, 310). With a pause of 12 s after its second replace, it failed so twice in two runs. Two changes to imports of the same day were suspected, and had no part in it.
+
+A lull's `Below` is cold by definition, so the router now takes that from each group that it leaves out. Asking such groups again would have let a dead one stop the feed.
+
 **Tests.** `TestALateRowOfABucketThatAnotherGroupHasMadeColdCallsForARead`, and `test/fixed/feed-gives-a-corrected-reading-beside-the-summary-that-has-it.py`.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -111,7 +110,7 @@ func (r *Reader) open(ctx context.Context, q plan.Plan, p program) (*Answer, err
 		q.Fields = len(view.Settings.Fields)
 		streams, err := a.start(request{op: p.op, sel: q.Scan, watchZeros: summary.WatchZeros, ownStart: p.op != opChanges, wantsDoubts: true}, q)
 		if err == nil && a.cost.flags&flagShifted == 0 {
-			a.coldBelow = known.cold
+			a.coldBelow = max(a.coldBelow, known.cold)
 			for _, s := range streams {
 				a.coldBelow = max(a.coldBelow, s.page.coldBelow)
 				if s.page.flags&flagOwnStart != 0 && s.page.retainedFrom > a.Begins {
@@ -202,8 +201,7 @@ func (a *Answer) start(req request, q plan.Plan) ([]*stream, error) {
 		a.doubt(group, view.Doubts(group))
 	}
 	if a.IsFeed() {
-		partitions := byGroup(a.partitions)
-		groups = slices.DeleteFunc(groups, func(g timeline.GroupID) bool { return view.PostsNothing(partitions[g], req.sel, req.posted) })
+		groups = a.withoutLulled(groups, req.posted)
 	}
 	if len(groups) == 0 {
 		return nil, nil
@@ -213,6 +211,20 @@ func (a *Answer) start(req request, q plan.Plan) ([]*stream, error) {
 		return nil, err
 	}
 	return a.firstPages(req, groups)
+}
+
+// withoutLulled returns the groups that may have posted something in a span. The others send no page to say what they have made cold,
+// yet may share a bucket with one that posts, so the answer takes that from their lulls.
+func (a *Answer) withoutLulled(groups []timeline.GroupID, posted point.Span) (asked []timeline.GroupID) {
+	partitions := byGroup(a.partitions)
+	for _, group := range groups {
+		if a.began.PostsNothing(partitions[group], a.sel, posted) {
+			a.coldBelow = max(a.coldBelow, a.began.LullOf(group).Below)
+		} else {
+			asked = append(asked, group)
+		}
+	}
+	return asked
 }
 
 // admit takes the memory with which the answer begins, and sets the limits of its first pages.

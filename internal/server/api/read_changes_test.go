@@ -204,5 +204,12 @@ func TestALateRowOfABucketThatAnotherGroupHasMadeColdCallsForARead(t *testing.T)
 	rig.SetTiers(querytest.Tiers{ColdBelow: start * 1e9, Floor: 720e9})
 	rig.requireReread("meter="+meter, "")
 	rig.SetTiers(querytest.Tiers{ColdBelow: 600e9, Floor: 720e9})
-	rig.requireReread("meter="+meter, fmt.Sprintf(`{"start":%q,"end":"%s\u0000","from":%d,"to":%d}`, meter, meter, start, start+60))
+	bucket := fmt.Sprintf(`{"start":%q,"end":"%s\u0000","from":%d,"to":%d}`, meter, meter, start, start+60)
+	rig.requireReread("meter="+meter, bucket)
+
+	// The group with the cold part is not asked once it has a lull, and the one that is asked has the bucket hot.
+	rig.SetTiers(querytest.Tiers{ColdBelow: start * 1e9, Floor: 720e9})
+	rig.Current.Groups = make([]cluster.Group, ended.Group+1)
+	rig.Current.Lulls = cluster.Lulls{ended.Group: {Group: ended.Group, Below: ended.Until, Edit: 1, Incarnation: rig.Current.Incarnation}}
+	rig.requireReread("meter="+meter, bucket)
 }
