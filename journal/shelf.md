@@ -32,8 +32,10 @@ out anew for each month. So each of the six groups of the benchmark had all five
 | The catalog's erasures | Result |
 |---|---|
 | As they were: a list of structs, sorted again by each delete, and spelled as JSON | Not run at that size. It would be over 500 MB in each manifest |
-| Merged and not sorted, and packed in JSON (the commit "edits: the meters of cold deletes leave the view") | Stopped at 2.9 million meters. A store had 4.3 GB live, in several versions of each catalog, and control took stores for down while they copied pointers |
+| Merged and not sorted, and packed in JSON (`7ce03414`) | Stopped at 2.9 million meters. A store had 4.3 GB live, in several versions of each catalog, and control took stores for down while they copied pointers |
 | **A table with no pointers, whose rows share their terms** | 1.5 GB live at five million, and no store was taken for down. Loops over dates and times see only the terms |
+
+A restore of five million stood still for minutes. A restored group's first catalog has no format, so it spelled them as 590 MB of JSON. No small trial could show that.
 
 A cold sum then still took 6.8 s, against 3 ms before the deletes. It looked up every erasure of its time, purged or not. It now passes over those that all its segments have taken.
 

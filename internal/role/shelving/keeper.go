@@ -32,12 +32,14 @@ type Keeper struct {
 	tier      *objstore.Store
 	writing   *sched.Semaphore
 	answering *sched.Semaphore
+	// inheriting keeps all the replicas of a restored store from fetching the same volumes at once.
+	inheriting *sched.Semaphore
 }
 
 // Start serves a store's volumes, and keeps each of them on its disk and in the bucket.
 func Start(agent *member.Agent, fsys disk.FS, tier *objstore.Store) *Keeper {
 	rt := agent.Runtime
-	k := &Keeper{agent, fsys, tier, sched.NewSemaphore(rt, 1), sched.NewSemaphore(rt, questionsAtOnce)}
+	k := &Keeper{agent, fsys, tier, sched.NewSemaphore(rt, 1), sched.NewSemaphore(rt, questionsAtOnce), sched.NewSemaphore(rt, 1)}
 	rpc.HandleJSON(agent.Endpoint, rpc.KindShelve, k.take)
 	rpc.HandleJSON(agent.Endpoint, rpc.KindShelved, k.answer)
 	rt.Go(k.keep)
@@ -152,6 +154,8 @@ func (k *Keeper) Inherit(url string) error {
 	if err != nil {
 		return err
 	}
+	k.inheriting.Acquire(1, sched.Forever)
+	defer k.inheriting.Release(1)
 	for _, name := range slices.Sorted(maps.Keys(listing.Sizes)) {
 		if err := k.save(name, listing.Get); err != nil && !errors.Is(err, objstore.ErrDamaged) {
 			return err

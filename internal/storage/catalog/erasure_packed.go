@@ -20,6 +20,10 @@ import (
 // ManyErasures is the number from which they are packed.
 const ManyErasures = 1024
 
+// mostUnshelved is the most erasures that a cluster can have had before cluster.FormatShelf. So a catalog with more comes from that
+// format, though the first one of a restored group does not say so.
+const mostUnshelved = 1 << 19
+
 var errBadErasures = errors.New("its erasures are malformed")
 
 var (
@@ -36,7 +40,7 @@ var (
 // packedErasures returns the erasures as bytes, or nil if they are to be spelled as a list.
 func (c *Catalog) packedErasures() []byte {
 	t := &c.Erasures
-	if t.Len() < ManyErasures || c.Format < cluster.FormatShelf {
+	if t.Len() < ManyErasures || c.Format < cluster.FormatShelf && t.Len() <= mostUnshelved {
 		return nil
 	}
 	packed := binary.AppendUvarint(make([]byte, 0, 8*t.Len()), uint64(len(t.terms)))

@@ -50,6 +50,14 @@ func TestManyErasuresArePackedFromFormat5AndReadBack(t *testing.T) {
 	}
 }
 
+func TestTheFirstCatalogOfARestoredFleetIsPacked(t *testing.T) {
+	m := Manifest{Catalog: *manyErased(2, mostUnshelved*2/3)}
+	c, err := m.Restored(new(cluster.Origin))
+	if size := len(c.Encode()); err != nil || c.Erasures.Len() <= mostUnshelved || size > 8*c.Erasures.Len() {
+		t.Errorf("its %d erasures take %d bytes: %v", c.Erasures.Len(), size, err)
+	}
+}
+
 func TestATableOfErasuresAgreesWithAList(t *testing.T) {
 	c, random := manyErased(12, 4), rand.New(rand.NewPCG(3, 4))
 	all := Erasures(slices.Collect(c.Erasures.All()))
