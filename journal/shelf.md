@@ -41,19 +41,21 @@ A cold sum then still took 6.8 s, against 3 ms before the deletes. It looked up 
 
 ## Measured
 
-`BenchmarkAFleetIsErased`: three stores, a router, the cold store and the Go client on five cores, with 100 deletes of 50,000 random ids out of 40 million. It is one run, and from before the fix of the sum and the compression of packed erasures.
+`BenchmarkAFleetIsErased`: three stores, a router, the cold store and the Go client on five cores, with 100 deletes of 50,000 random ids out of 40 million. The figures are medians of 11, in two runs. The first was before the fix of the sum, and the compression of packed erasures.
 
 | | Before the deletes | After |
 |---|--:|--:|
-| Writing 10,000 live points | 26 ms | 23 ms |
-| One meter's cold hour | 1.4 ms | 0.9 ms |
-| A cold replace of one point, which searches all volumes and waits for a manifest | 60 ms | 1.7 s |
-| A group's manifest | | 32 MB |
+| Writing 10,000 live points | 26, 32 ms | 23, 36 ms |
+| One meter's cold hour | 1.4, 1.7 ms | 0.9, 0.9 ms |
+| The sum of 100,000 meters' cold hour | 2.7, 2.4 ms | 6,825, 12 ms |
+| A cold replace of one point, which searches all volumes and waits for a manifest | 60, 63 ms | 1.7, 2.5 s |
+| A group's manifest | | 32 MB in the first |
 | A store's resident memory, with no limit set | 0.1 GB | Up to 5 GB |
 
-The deletes took 174 s, and listing all their meters 11 s. Each delete makes every group put a manifest, so the bucket held 10 GB of those until the next sweep.
+The deletes took 174 and 188 s, and listing all their meters 11 and 9 s. Each delete makes every group put a manifest, so the bucket held 10.6 and 5.6 GB of those until the next sweep.
 
 Another run had retentions of seconds and no backdated scheme. The view's record stayed under 1 MB, a store's volumes took 21 MB, and its process about 1 GB. All the deletes were `done` 147 s after the last had returned.
+A backup of such a cluster took 14 s, and its restore 21 s. That listed all five million, and counted the right readings.
 
 About 630 editing seeds of eight kinds ran with volumes of 24 bytes, 260 of them on the final code, and six in ten shelved a delete. Ruinous ones seldom do, since nothing goes cold during a loss, so
 [directed tests](../internal/sim/trial/shelf_test.go) rebuild a group from a disk that predates the delete. Four seeds failed, none through the shelf: three on a blank that the trial took for data, and one in consensus.
