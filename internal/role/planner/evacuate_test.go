@@ -24,3 +24,27 @@ func TestADryRunJustAsAStoreReturnsPlansNoEvacuation(t *testing.T) {
 		t.Fatal("the dry run does not end")
 	}
 }
+
+// After a recovery, one group may report its new leader while the others' last reports still say that they wait.
+func TestNoRangeLeavesAGroupThatHasJustBeenRebuilt(t *testing.T) {
+	w := newWorld(t, 1, 3).addCollectors(20, false).form(600)
+	w.view.Settings.Autopilot = false
+	g := &w.view.Groups[1]
+	state := entry(w.groups, g.ID)
+	state.copies = map[string]copyState{g.Members[0].Node: {stalled: true}}
+	wait := func(length time.Duration) (lost bool) {
+		for end := w.clock + length; w.clock < end; w.clock += time.Second {
+			w.watch(w.view, w.clock)
+		}
+		return state.lost.lasted(lostFor)
+	}
+	if !wait(time.Minute) {
+		t.Fatal("a group that waits for proof does not count as lost")
+	}
+	if g.RebuiltAt = 1; wait(lostFor - time.Second) {
+		t.Error("it counts as lost before its new member has had time to lead")
+	}
+	if !wait(2 * lostFor) {
+		t.Error("it does not count as lost again")
+	}
+}

@@ -47,6 +47,10 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	p.watchDisturbances()
 	for i := range view.Groups {
 		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)
+		if state.rebuiltAt != g.RebuiltAt {
+			// The reports are still about the lost replicas. A needless scheme would also fork any side that the recovery gave up.
+			state.rebuiltAt, state.lost = g.RebuiltAt, spell{}
+		}
 		state.short.note(now, !mostAlive(view, g))
 		state.lost.note(now, !p.usable(view, g))
 	}

@@ -68,6 +68,7 @@ type groupState struct {
 	copies  map[string]copyState // by node
 
 	unfencedUntil time.Duration
+	rebuiltAt     int64 // as the last view had it
 }
 
 // copyState is what a node last said of its replica of a group.
