@@ -2,6 +2,25 @@
 
 These were measured before `4c6f07b7`, on the [manual's machine](../docs/benchmarks.md), and are from `0c5003d` unless a commit is named. They stood in the manual until it had come to cite 17 commits.
 
+## Summary
+
+Each link has the whole table, with its commit and conditions. Bold figures **miss** their goal.
+
+| Subject | Method | Result | Goal |
+|---|---|---|---|
+| [Collectors' traffic](#the-cost-of-a-write) | `tools/traffic.sh` | **511,000 to 552,000** points a CPU-second, or **410,000** if scattered | 800,000; 500,000 |
+| [A backlog](#a-backlog) of a tenth of 40 million meters | `wattshed bench --backlog 60m` | Six hours would take 15 to 29 minutes, or **42** with scattered ids | 30 |
+| [The change feed](#a-backlog) | `tools/follow` | 40 million meters would take the cluster 1.1 cores | |
+| [Faults at the peak](#on-separate-machines) of 40 million meters, on 24 to 39 machines | `tools/scale/heat.plan` | **8 to 19** late windows of 156 | One for each fault |
+| [A cut zone](#on-separate-machines) at 25 million points a second, on 195 machines | `tools/scale/next.plan` | A p99 of **1.6 s**. After a short cut, waits of up to **21 s** | 250 ms |
+| [ClickHouse](#beside-clickhouse), with one copy and no sync | `tools/peers` | **1 to 1.5** times its points a CPU-second. Stored totals are far quicker, and scans **about equal** | Twice |
+| [A full cluster](#a-full-cluster) | `tools/depth/full.sh` | The fleet's year by hour would take 1 s, and `top` of a day 2 to 5 minutes. 2,000 meters' year takes **2.3 to 3 s** | 10 s; 2 to 6 min; 2 s |
+| [Importing](#importing) | `tools/importcost/run.py --check` | **0.7 to 1.3** million rows a CPU-second | 2 |
+| [Feeders](#feeders), beside writes | `tools/depth feeders` | A feeder's day takes 0.1 s, and its year **3 s** | 0.3; 2 s |
+| [A store fails](#failover-and-repair) at the peak | `tools/failover/table.sh` | The longest write takes 0.4 s after a kill, 0.7 after a pause, **2.4** on a slow link and **11.5** with a stolen core | 1 s |
+| [Repair](#failover-and-repair) | The same | 100 to 208 MB/s, and **less** on busier stores | 100 |
+| [Backup and restore](#backup-and-restore) of 75 s of 40 million meters | `tools/restore.sh` | 35 s each. A full open window takes minutes to restore | |
+
 ## The cost of a write
 
 These are [three alternating runs](traffic-rows.md#the-finished-code) of rows of `tools/traffic.sh`, shortened to under a minute, with other clusters on the other CPUs. Figures are thousands of points a CPU-second, new meters included.
