@@ -110,3 +110,22 @@ Deleted here are control's three: that a full store, a stalled one or one that m
 | The ramp for old points | They lengthen a group's calls | A router cannot know what its old points will cost |
 | Members in sync, and giving way for a disk or a link | Callers wait | The same |
 | Starving | Credit binds | Only together with the ledger's count of no spare time |
+
+## What is still missed
+
+These are single runs of `tools/failover/run.py` and the scripts in `test/known/long`, on three one-core stores of a machine that was busy otherwise.
+
+| Case | Goal | Measured | What binds |
+|---|---|---|---|
+| A zone is cut off, at 2.7 million points a second, with no router in it | 1 s | 0.53 s; 0.19 s at its return | The election |
+| The same at 1.6 million, with a router in it | 1 s | 0.96 s, and 42 refusals; 0.18 s | Its senders first have to find out |
+| A store is wiped, at 2.7 million | 1 s | 0.20 s | |
+| Both in turn at 3.2 million, twice | 1 s | **Senders fell over a minute behind** | On those cores the stores could not carry that rate before any fault. See below |
+| A second zone is cut off 20 s after the first has returned | | **12 s** | The first had not caught up, so no majority had the log |
+| 96 streams beside going cold, on a third of a core | No pause of 20 s; lists in 5 s | **Many such pauses; lists in 25 s.** One meter took 0.4 s | The busiest store's share goes to writes, upkeep and lists. Nothing new was tried |
+
+Scans do get their share. In that run the busiest store gave them 1.2 s and overdue upkeep 6.4 s, where their weights are 20 and 100.
+
+**An overload that lasts for the late window does not end by itself.** Senders that deliver their oldest points first then send only late ones, which cost several times as much. `tools/failover` has a window of 45 s, so its runs at a rate that is too high never finish.
+[The script](../test/known/long/senders-beyond-the-late-window-never-catch-up.py) holds a fleet of 1.6 million points a second back for 20 s. With a window of 120 s it caught up at 3.6 to 4.1 million. With one of 15 s the same stores took 0.5 to 1.3 million, and it fell further behind.
+The cures would be cheaper late points, or a floor that waits while most points that arrive are near it. Neither was tried.
