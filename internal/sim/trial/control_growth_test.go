@@ -1,0 +1,34 @@
+package trial
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+// This is expected to fail. Control does not yet know that a member has died, so it takes a fourth voter and drops its witness. It then
+// needs the newcomer, which can have no proof without the dead member.
+func TestControlOutlivesARestartOfAMemberThatJoinedJustAsAnotherDied(test *testing.T) {
+	waits := false
+	play(test, witnessLayouts["no witness"], func(t *trial) {
+		t.awaitRecords()
+		leader := t.leading(cluster.ControlGroup)
+		dead := t.where(func(h *host) bool { return h != leader })[0]
+		t.lose(dead)
+		newcomer := t.addHost(dead.Zone, dead.Roles...)
+		for end := t.Elapsed() + formLimit; len(leader.node.Host.Replica(cluster.ControlGroup).Voters()) < 4 && t.Elapsed() < end; {
+			t.Sleep(time.Millisecond)
+		}
+		t.restart([]*host{newcomer}, time.Second)
+		t.Sleep(operatorPatience)
+		if waits = t.leading(cluster.ControlGroup) == nil; waits && !slices.Contains(t.namedAsSilent(leader), dead.Name) {
+			test.Error("status does not name the command that ends the wait")
+		}
+	})
+	if waits {
+		test.Skip("a known issue: control has no leader")
+	}
+	test.Error("the known issue is gone, so let this test require that")
+}
