@@ -8,4 +8,4 @@
 
 **Fix.** A node that hears nothing from control pulls the view of a poller that has a later revision of the same incarnation. It then knows whom to ask for its proof.
 
-**Test.** `TestAnOldDiskAndANodeThatWasAwayFindTheSuccessorOfTheirThird`.
+**Test.** `TestAnOldDiskAndANodeThatWasAwayFindTheSuccessorOfTheirThird`. Its first form retired the third and demanded every point, and passed only with the fix. But a retirement beside a node that is away succeeds on few seeds, so it now demands that both hear of the successor.

@@ -16,11 +16,15 @@ func TestControlOutlivesARestartOfAMemberThatJoinedJustAsAnotherDied(test *testi
 		t.awaitRecords()
 		leader := t.leading(cluster.ControlGroup)
 		dead := t.where(func(h *host) bool { return h != leader })[0]
-		t.lose(dead)
 		newcomer := t.addHost(dead.Zone, dead.Roles...)
-		for end := t.Elapsed() + formLimit; len(leader.node.Host.Replica(cluster.ControlGroup).Voters()) < 4 && t.Elapsed() < end; {
-			t.Sleep(time.Millisecond)
+		until := func(holds func() bool) {
+			for end := t.Elapsed() + formLimit; !holds() && t.Elapsed() < end; {
+				t.Sleep(time.Millisecond)
+			}
 		}
+		until(func() bool { return leader.node.Agent.View().Node(newcomer.Name) != nil })
+		t.lose(dead)
+		until(func() bool { return len(leader.node.Host.Replica(cluster.ControlGroup).Voters()) == 4 })
 		t.restart([]*host{newcomer}, time.Second)
 		t.Sleep(operatorPatience)
 		if waits = t.leading(cluster.ControlGroup) == nil; waits && !slices.Contains(t.namedAsSilent(leader), dead.Name) {

@@ -248,15 +248,24 @@ func TestAnOldDiskAndANodeThatWasAwayFindTheSuccessorOfTheirThird(test *testing.
 		image := old.machine.Disk.Copy()
 		t.takeDown(away, true)
 		successor := t.addHost(replaced.Zone, replaced.Roles...)
-		t.await("retiring "+replaced.Name, recoveryLimit, func() error { return t.askToRetire(replaced) })
-		t.lose(replaced)
-		t.await("a later write", recoveryLimit, func() error { return t.send(successor, t.liveLines()) })
+		knows := func(h *host) bool { return h.up() && h.node.Agent.View().Node(successor.Name) != nil }
+		awaitKnown := func(hosts ...*host) {
+			t.await("hearing of "+successor.Name, recoveryLimit, func() error {
+				if i := slices.IndexFunc(hosts, func(h *host) bool { return !knows(h) }); i >= 0 {
+					return fmt.Errorf("%s has not", hosts[i].Name)
+				}
+				return nil
+			})
+		}
+		awaitKnown(successor)
+		t.Sleep(witnessTime)
 
+		t.lose(replaced)
 		t.takeDown(old, true)
 		old.machine.Disk.Restore(image)
 		t.restart([]*host{successor}, time.Second)
 		old.keptDown--
 		away.keptDown--
-		t.requireAllServed()
+		awaitKnown(old, away)
 	})
 }

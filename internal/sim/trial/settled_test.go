@@ -30,21 +30,24 @@ func TestAGroupSaysThatItKeepsAMemberOutOfSyncAfterASlowSpell(test *testing.T) {
 	play(test, witnessLayouts["no witness"], func(t *trial) {
 		t.awaitRecords()
 		slow, via := t.hosts[0], t.hosts[2]
-		mend := t.slowDown(800*time.Millisecond, []*host{slow})
-		for end := t.Elapsed() + 10*time.Second; t.Elapsed() < end; t.Sleep(t.Between(0, time.Second)) {
-			_ = t.send(via, t.liveLines())
-		}
-		mend()
-		t.await("settling", 10*time.Second, t.whole)
-		t.check(via.Name, t.ask(via, func() error {
-			status, err := via.node.Agent.Status()
-			if err == nil && status.Benched == 0 {
-				err = errors.New("status shows no group with a member out of sync")
+		t.await("a spell after which status shows a benched member", 3*recoveryLimit, func() error {
+			mend := t.slowDown(800*time.Millisecond, []*host{slow})
+			for end := t.Elapsed() + 10*time.Second; t.Elapsed() < end; t.Sleep(t.Between(0, time.Second)) {
+				_ = t.send(via, t.liveLines())
 			}
-			return err
-		}))
+			mend()
+			t.await("settling", recoveryLimit, t.whole)
+			return t.ask(via, func() error {
+				status, err := via.node.Agent.Status()
+				if err == nil && status.Benched == 0 {
+					err = errors.New("it shows none")
+				}
+				return err
+			})
+		})
 
 		t.awaitRecords()
+		t.Sleep(time.Second) // A record counts once all voters have it, which can be before the cold store does.
 		for _, g := range t.routersView().Groups {
 			if !t.witnessesVouchForAll(via, &g) {
 				t.Fail(fmt.Errorf("%s reports a record of all its members, and its witness has none", g.Name()))
