@@ -35,7 +35,7 @@ func (r *Router) classAt(age, now time.Duration) class {
 	return live
 }
 
-// guessClass judges a body by its first and last lines, and also returns their age unless they are late. That decides only how long it waits.
+// guessClass judges a body by its first and last lines, and also returns the age of live ones. That decides only how long it waits.
 func (r *Router) guessClass(lines []byte, unit, now time.Duration) (_ class, age time.Duration) {
 	newest, found := lineproto.NewerEnd(lines, unit)
 	view := r.agent.View()
@@ -44,6 +44,8 @@ func (r *Router) guessClass(lines []byte, unit, now time.Duration) (_ class, age
 		return live, 0
 	case newest < view.Oldest():
 		return late, 0
+	case r.classAt(age, now) == backfill:
+		return backfill, 0
 	}
-	return r.classAt(age, now), max(age, 0)
+	return live, min(max(age, 0), freshAge)
 }

@@ -45,34 +45,25 @@ func (p place) inLine(now time.Duration) place {
 // fairness knows what is typical of one class's recent writes. Each counts by its cost.
 type fairness struct {
 	weight, costs, uses float64
-	behind              seniority
 }
 
-// place returns that of a write, given what its sender had used before.
-func (f *fairness) place(w *Write, used float64) place {
-	own := float64(w.charged)
+// place returns that of a write which has waited since some time, given what its sender had used before.
+func (f *fairness) place(since, age time.Duration, cost int64, used float64) place {
+	own := float64(cost)
 	f.weight += own
 	f.costs += own * own
 	// A rare large write counts as one of typical size, or it would starve. Its sender's next one pays for the rest.
 	use := used + min(own, f.costs/f.weight)
 	f.uses += own * use
 	ratio := min(use*f.weight/f.uses, 1000)
-	var forAge, forYouth time.Duration
-	if w.class == live {
-		forAge = min(w.age, freshAge)
-	}
-	if w.age > freshAge {
-		forYouth = time.Duration(min(ratio, 1) * float64(f.behind.delay(w.age)))
-	}
-	handicap := time.Duration(ratio * float64(typicalHandicap+forAge))
-	return place{w.since + handicap + forYouth, handicap, ratio}
+	handicap := time.Duration(ratio * float64(typicalHandicap+age))
+	return place{since + handicap, handicap, ratio}
 }
 
 func (f *fairness) fade() {
 	f.weight *= fairnessFade
 	f.costs *= fairnessFade
 	f.uses *= fairnessFade
-	f.behind.fade()
 }
 
 // byPlace is a heap of writes.

@@ -61,7 +61,7 @@ func (q *queue) push(now time.Duration, writes ...*Write) {
 	defer q.mu.Unlock()
 	for _, w := range writes {
 		w.charged = w.Cost + requestCost
-		w.place = q.fairness[w.class].place(w, w.Sender.charge(w.class, w.charged, now))
+		w.place = q.fairness[w.class].place(w.since, w.age, w.charged, w.Sender.charge(w.class, w.charged, now))
 		c := q.crewOf(w)
 		heap.Push(&c.waiting[w.class], w)
 		c.load += w.charged

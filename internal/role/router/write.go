@@ -28,7 +28,7 @@ type Write struct {
 	since   time.Duration // when its wait began, which leaves out its own unpacking
 	weighed bool          // its Cost has been measured
 	class   class
-	age     time.Duration // of its points, unless they are late
+	age     time.Duration // of its points, if they are live
 	place   place
 	charged int64 // to its Sender
 	counted int64 // in stock
