@@ -81,4 +81,4 @@ So the clock now starts when the body may have been there, and a router whose be
 ## What is left
 
 Senders that repeat each batch by itself, 48,000 at once after an outage of 20 s, deliver a meter's points in any order. Nothing is stored twice, but those points cost so much that three stores fell from 3.3 to 1.3 million a second.
-Serving the oldest first might help, but would starve a sender that is only a little behind. I did not try it.
+Serving the oldest first might help, but [did not](door.md#the-last-measurement).

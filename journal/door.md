@@ -56,6 +56,43 @@ Other shapes had one run each, with a clean audit unless it says otherwise.
 | A store is killed at 2 M points/s | The longest wait was 263 ms, against 300 at `4c6f07b7` |
 | A late backlog beside live points | 487,000 points/s, against 451,000 |
 
+### The last measurement
+
+`tools/goodput/run.py` takes as the capacity what a fresh cluster stores for patient senders over the same 40 s. That pays for flushes, which the best 5 s do not.
+Each cell has three runs on a machine with no other work, where four clusters ran side by side. Its host stole much time in some runs. Every audit was clean, and no lead moved in an overload.
+
+| Case | `37932b25` | Now | Goal |
+|---|--:|--:|--:|
+| Goodput at 100 to 300%, against the capacity | 1.09, 1.00, 1.06 | **0.91,** 0.98, 1.03 | 0.95 |
+| The same, against the best 5 s | 0.91, 0.88, 0.91 | 0.73, 0.79, 0.92 | |
+| A modest sender's longest wait, s | 0.64, 0.52, 0.57 | 0.44, **0.50,** 0.48 | 0.5 |
+| Goodput with four batches open for each collector | 0.89, 0.85, 0.92 | **0.73, 0.79, 0.89** | 0.95 |
+| The modest sender's wait then | 0.82, 0.76, 0.99 | **0.97, 0.84, 0.65** | 0.5 |
+| Live p99 from 10 to 20 s after a restart of all, ms | 225, 244, 331 | **306, 273, 259** | 250 |
+| The same in the next 10 s | 283, 264, 235 | **264, 270, 312** | 250 |
+| The senders' lag 15 and 50 s after such a restart, s | 14 and 0; 17 and 14; 15 and 0 | **16 and 14; 18 and 19;** 16 and 12 | Shrinking |
+| The longest write beside a slow link, s | | 0.58, 0.50, 0.66 | 1 |
+| The worst p99 as routers restart beside a retiring store, s | | **2.4,** 0.33, and one run with no slack before the fault | 1 |
+| A router's peak with a limit of 256 MiB, for 16 uploads of 20 MB | 198, 196, 197 | 195, 196, 196 | 256 |
+
+The restarts of all are from `f823a692`, and alternated with the first column. So did the memory, at `22ec81bf`. The other rows are from a later hour and machine, on `411e0bda` with or without the order by age.
+At `f823a692`, alternating with the first column, the goodput was 0.96, 0.97 and 0.96, and the modest sender waited 0.47, 0.46 and 0.44 s.
+
+**So the modest sender waits less than before, and the goodput and the catching up may be worse.** The capacity itself was 2.0 to 2.4 million there, against 1.5 to 2.2, and each restart ran at a rate that was calibrated for its own build. I did not find which change did that, if any.
+
+| What misses | By how much | What binds |
+|---|---|---|
+| Goodput in order | 4 points, in the run that lost most time to the host | The stores' cores, which are full |
+| Goodput out of order | 6 to 22 points | One point in seven is overtaken, and is looked up in files. The rate falls by a third once that begins |
+| Live points after a restart | Up to 62 ms. None was refused after second 10 | A group applies its log in order, so live points wait behind the 100 to 200 ms of old ones in flight. Less of those would starve senders whose calls take that long anyway, as on separate machines. A cure needs a queue with priorities at the leader |
+| Catching up | Two runs of three gained under 15% | In two traced runs the stores were 94% busy, and took 1.2 to 1.9 million points a second, where 1.1 had made them 80% busy. Those did catch up |
+| Restarting routers | 1.4 s, in a run that lost much time to the host. Its window of the kill had 6.1 s | Not traced |
+
+**The slow link is worse on a busy machine.** With other work on all other cores, three runs at `6d0792a5` or just after it had longest writes of 5.1, 1.4 and 7.2 s, and two refused points. The leader gave way only after 4.4, 0.7 and 7.8 s. I did not trace that.
+
+**Serving the oldest first lost.** In `22ec81bf`, of writes that were about equally far behind, the younger got a handicap. In a test of the router alone, overtaken batches fell from 38% to between 4 and 15%.
+On real processes, side by side, as many points were overtaken as without it, and the goodput was 0.73, 0.81 and 0.90, against 0.73, 0.79 and 0.89. I do not know why the test misled. It has one router, and a new connection for each write. `fafe7597` removed the rule.
+
 ## Credit
 
 | Rule | Outcome |
