@@ -85,7 +85,7 @@ At `f823a692`, alternating with the first column, the goodput was 0.96, 0.97 and
 | Goodput in order | 4 points, in the run that lost most time to the host | The stores' cores, which are full |
 | Goodput out of order | 6 to 22 points | One point in seven is overtaken, and is looked up in files. The rate falls by a third once that begins |
 | Live points after a restart | Up to 62 ms. None was refused after second 10 | A group applies its log in order, so live points wait behind the 100 to 200 ms of old ones in flight. Less of those would starve senders whose calls take that long anyway, as on separate machines. A cure needs a queue with priorities at the leader |
-| Catching up | Two runs of three gained under 15% | In two traced runs the stores were 94% busy, and took 1.2 to 1.9 million points a second, where 1.1 had made them 80% busy. Those did catch up |
+| Catching up | Two runs of three gained under 15% | In two traced runs the stores were 94% busy, and took 1.2 to 1.9 million points a second, where 1.1 had made them 80% busy. Their lag did shrink |
 | Restarting routers | 1.4 s, in a run that lost much time to the host. Its window of the kill had 6.1 s | Not traced |
 
 **The slow link is worse on a busy machine.** With other work on all other cores, three runs at `6d0792a5` or just after it had longest writes of 5.1, 1.4 and 7.2 s, and two refused points. The leader gave way only after 4.4, 0.7 and 7.8 s. I did not trace that.
