@@ -87,3 +87,9 @@ The new chore shifted the simulator's schedules, and `TestAFullStoreThatIsNeeded
 | Checkpoints are also owed the size of their last state file | 1 of 40 |
 
 Seed 7 of that test still leaves 29 kB, where it demands 32.
+
+## A doubt before the oldest cold row
+
+Two disks went back and forgot a replace of cold time, which had been its group's oldest. For 3 s, until the loss was declared, answers lacked it and had no doubt (seed 14000012001 of `5f10dc77`, with small volumes of the shelf).
+The store knew of the doubt. But a first page moves its start up to the group's oldest row, and then took the doubts of the range that was left. It now takes those of the range that was asked for.
+I first blamed the 3 s for which reads wait for a new leader's look at the bucket. That look had come at once.

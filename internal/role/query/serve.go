@@ -86,6 +86,8 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	}
 	m := pageMaker{Call: c, pageScratch: pageScratches.Get().(*pageScratch), job: job, src: src, floor: finalBelow}
 	defer pageScratches.Put(m.pageScratch)
+	// The answer skips time in which the group has no rows, and that may be just where it lacks some.
+	asked := request{sel: req.sel, wantsDoubts: req.wantsDoubts}
 	g, err := m.answer(req)
 	if errors.Is(err, errShifted) {
 		g = page{flags: flagShifted}
@@ -96,7 +98,7 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	g.coldBelow, g.retainedFrom, g.finalBelow, g.fields = src.ColdBelow(), src.RetainedFrom(), finalBelow, int64(len(src.Settings().Fields))
 	g.flags |= flag(req.ownStart && src.ExpiredEarly(), flagOwnStart)
 	g.flags |= flag(req.sel.Parts && max(req.sel.From, 0) < src.OlderBelow(), flagOlder)
-	g.doubts = req.doubtsOf(src)
+	g.doubts = asked.doubtsOf(src)
 	g.cores, g.took = int64(c.scheduler.Cores()), c.rt.Elapsed()-c.admitted
 	return g.encode(), nil
 }
