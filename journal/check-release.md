@@ -28,11 +28,15 @@ Meanwhile nodes were killed, paused, cut off and wiped, the scheme changed every
 
 | Promise | Tried | Result |
 |---|---|---|
-| History has each change once, with its old and new values, token and reason, until a delete erases it | 594 answers with 77,000 rows, in pages of 7 to 10,000, in three runs. One kept raw points, and two had floods | Held |
+| History has each change once, with its old and new values, token and reason, until a delete erases it | 1,319 answers with 172,000 rows, in pages of 7 to 10,000, in five runs up to `808eec77`. One kept raw points, and two had floods | Held |
 | A backup has that history | Each run's last backup was restored and read whole | Held |
-| A limited token sees only its own meters and time | Two thirds of those answers, by a prefix and by a label that changed up to six times for a meter | Held |
-| SQL is exact or an error for such a token | 759 answers to 12 shapes of statement, `max(time)` and `DISTINCT ON` among them. 109 more were refused for needing cold points | Held |
+| A limited token sees only its own meters and time | About two thirds of those answers, by a prefix and by a label that changed up to six times for a meter | Held |
+| SQL is exact or an error for such a token | 1,109 answers to 12 shapes of statement, `max(time)` and `DISTINCT ON` among them. 179 more were refused for needing cold points | Held |
 | A reason stays text | Formulas, escapes, bad UTF-8 and 501 bytes, as a table, CSV and JSON. Twelve odd requests | Held |
+| A cold store in parts is one bucket | The last two runs had two parts behind TLS, which were killed, paused and cut off too. Each meter's count and sum were compared at the end, and `check-cold --deep` read the backup | Held |
+| A shelved delete holds | Another script erased 60,000 meters of 72,000 in five deletes, of which four were shelved, just before that code landed. Its four runs had kills, moves, a store that was away, an empty and an old disk, damaged and removed volumes, `recover` from a survivor that had missed all five, and a restore. It read the points, the history and the list of edits, and tried imports and repeats | Held. In the one run with a short retention, all became `done` |
+
+In two runs the script itself failed part-way, once in its moves and once in its edits. The answers of those runs were still judged.
 
 ### Seeds
 
@@ -40,6 +44,22 @@ Meanwhile nodes were killed, paused, cut off and wiped, the scheme changed every
 |---|---|
 | Seed 11004100208 of `37932b25`: erased values were back in the bucket after the delete was `done` | An unanswered upload arrived after its time had expired, and its name was free by then. `53ed5e8c` keeps a name for 40 minutes whatever its time |
 | One seed in 25 from `53ed5e8c` to `22ec81bf`: the bucket is never emptied | The trial took those empty objects for points. `1ab1d446` mended it |
+| Seed 754103099 of `240ef0fc`: a retirement takes over a minute, since control has no leader | SEEDA |
+| Seed 10004300027 of `808eec77`, with small thresholds: a delete stays `purging` | Cluster time was three hours behind, so nothing went cold. SEEDB |
+
+### The scripts of old bugs
+
+On `37932b25`, 352 of 385 held. Six more did when they were run again with cores to spare: the first time they had lacked time, and two had ended as broken. The other 27 showed no new fault.
+
+| Scripts | Why they did not hold |
+|--:|---|
+| 1 | The known 410 of the feed |
+| 7 | They need an `--ignore`, a declared exchange or the new manifest for Kubernetes, as their successors in this repository have |
+| 6 | They use Telegraf's withdrawn files |
+| 4 | `recover` now asks for `--take` or `--drop`. Their successors hold |
+| 7 | The product now refuses or avoids their first step, or a file has another layout. That was inferred from the step that failed |
+| 1 | Its race did not come about, twice |
+| 1 | It needs Spark |
 
 ## Tests that were changed
 
@@ -64,14 +84,17 @@ A verdict is by reading, unless it names a run.
 | Two old disks beside a third that is up | Restored | It has 12 tries again |
 | The script of a cold correction that is rolled back | Was **weaker**; mended | Its last read passed if it was refused. Run: it holds |
 | `53ed5e8c` and `1ab1d446`, late uploads | Stricter | An upload must be refused after its expiry too. Only empty objects may stay, and another test requires them gone within an hour |
+| `0d5ec0c2`, PromQL's ties | **Weaker** in the sign of a zero; stricter otherwise | Against Prometheus, either zero now passes in a quantile and in more extremes. The three ways of evaluation must agree with each other, bit for bit |
+| `b5524437`, `62f5489f` and `994eab0e` | As strict | They remove races from the tests' own set-ups. No limit changed |
+| The limit on deletes, `limit_test.go` | Stricter | Large deletes must now be taken. The number of deletes is still an expected failure |
 | `ba4e6a50`, `0c13f040`, `c0514ce1`, `12acbd65` and `2b3fb618` | Stricter | Each adds a demand or a case |
 
-I changed two tests myself, so these are not independent verdicts.
+I changed two tests myself. Someone else accepted the first as of `d9acd928`; `22be115c` and `c0b7efa5` then took more of its times from the kernel.
 
 - **The fault run's 4 s** now run from when the request left the sender's kernel until the answer arrived there, since a flood fills the load's own cores. After any retransmission they run from the call's start. A flood's own requests are now held to the limit, where they were only counted.
 - **The test of a paused router** took a slow answer for the pause. It now waits for the kernel's word.
 
-The last checker loosened four checks: a lacked order after control's disks went back (`b51a1daf`), marked energy beside unread time (that and `068884ce`), `unverified` answers after a rollback of every disk (`c54fff3b`), and an outage across a router's restart (`f005053d`).
+The last checker loosened four checks: a lacked order after control's disks went back (`b51a1daf`), marked energy beside unread time (that and `068884ce`), `unverified` answers after a rollback of every disk (`c54fff3b`), and an outage across a router's restart (`f005053d`). Someone else has now accepted all four: each excuses only an answer that says so itself, or a state that the trial has observed.
 
 ## The known issues of `4c6f07b7`
 
@@ -83,13 +106,14 @@ Of the 53 that had a script, 10 were still listed when this check began.
 | 8 | **Not fixed, but flagged.** The answer now has a doubt, a warning or a loss that is not proven, and the script demands that. [Promises](../docs/promises.md#what-is-outside-them) lists them |
 | 3 | Telegraf's faults remain. The files that met them are withdrawn |
 
-Five of those scripts are in `long`, which `.ci/run` leaves out. The issues that had a test in Go now have one that must pass.
+Five of those scripts are in `long`, which `.ci/run` leaves out. The nine scripts there that need no quiet cores held on `808eec77`. HEAVY
+The issues that had a test in Go now have one that must pass.
 
 ## What the simulator draws
 
 | Where | Features |
 |---|---|
 | Among all random faults, by the counts of the seeds | Doubts and disputes, orders, drills, backups, late uploads, the write front, busy stores, labels, exchanges, the energy of powers and counters, history, and limited tokens |
-| The same, only with small thresholds | Relays |
+| The same, only with small thresholds | Relays, and shelved deletes |
 | Beside power cuts, moves and a failing bucket | Registers with breaks, facts, and PromQL's windows on the stores |
 | Nowhere, since it has no HTTP | JSON and `consume`, which the fault run has. SQL, which has its own fault test. The access log, and a cold store in parts |
