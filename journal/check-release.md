@@ -3,6 +3,37 @@
 A model that wrote none of the product's code tried the history of a reading and SQL with limited tokens, ran the fault run and new seeds, and judged the tests that others changed.
 Fault runs had cores of their own. All else shared a machine whose load was about 100, so it measured no speed.
 
+## The frozen code
+
+These ran on `0fb7fd1b`. The fixes after it, such as `4d0d90ef`, had none of them. **No run lost, doubled or changed a point.**
+
+| Fault run | Faults | Lines acknowledged | Result |
+|---|--:|--:|---|
+| `-lasting` | 14 | 197,489 | Held |
+| An upgrade from `4c6f07b7`, with edits and backups | 25 | 173,061 | Held |
+| `-restful -cold-caches -backups` | 19 | 128,420 | Held |
+| A flood, with all nodes on two cores | 13 | 8 million | Held |
+| `-ruinous` | 10 | 194,770 | **Not settled a minute after a rollback of all stores** |
+| `-small-disks -edits` | 19 | 113,203 | **3 answers took up to 4.2 s** |
+| `-stores 20` | 8 | 165,317 | **12 answers were late, by about 0.1 s in those shown, and a `slow_store` outlasted its minute** |
+| A flood through 16 routers | 12 | 65 million | Held |
+| `-fleet 2000000` | 13 | 54,781 and the fleet's | Held |
+| `-edits -backups` | 14 | 136,238 | Held |
+| Only power cuts | 37 | 108,526 | Held |
+
+During the first seven, my own run of old scripts overloaded the disk that they all shared. That probably explains the three that broke, but they were not traced.
+With those scripts' files in memory, the three seeds ran again for about half as long. No answer was late then, and `-ruinous` held. The other two showed something new.
+
+- **`-small-disks -edits`: a point was missing from `top` by voltage.** The checker was wrong. That point had no voltage, since the only lines with one were refused, and it excused that only in a full answer. I mended it myself, and nobody has reviewed that.
+- **`-stores 20`: health was `ok` nine times while reads of a damaged cold object had failed for over 15 s.** That is open and not traced. The README lists it, but it has no test.
+
+| Check | Goal | Done |
+|---|---|---|
+| New seeds | 20,000 on this code | **350,** of which 0 failed. 5,092 more ran on earlier commits, in every kind of trial. One of those fails on this code too |
+| The scripts of old bugs | All 385 | **256 ended.** 239 held. Of the other 17, 16 are among those that did not hold on `37932b25`. Before the files were moved to memory, about ten more failed, of which one had writes refused. Not all of those ran again |
+| The README's tests, in a clean clone on two cores with an empty cache | Under 15 minutes | **Not shown.** On `d9acd928` they took 25 minutes and 38 CPU-minutes on a busy machine, and the simulator's package met Go's limit of 10 minutes. The command now allows 30, and leaves out 14 more long tests. On `b9a49908`, on a busy machine again, they had not ended after 20 minutes, with no failure so far |
+| The demo, an install from a git URL, and the README's first steps | They work | They did, on `d9acd928`. With its first build, the demo took 5 minutes on those cores |
+
 ## Before the last fix
 
 | Fault run | Commit | Faults | Lines acknowledged | Result |
@@ -44,8 +75,10 @@ In two runs the script itself failed part-way, once in its moves and once in its
 |---|---|
 | Seed 11004100208 of `37932b25`: erased values were back in the bucket after the delete was `done` | An unanswered upload arrived after its time had expired, and its name was free by then. `53ed5e8c` keeps a name for 40 minutes whatever its time |
 | One seed in 25 from `53ed5e8c` to `22ec81bf`: the bucket is never emptied | The trial took those empty objects for points. `1ab1d446` mended it |
-| Seed 754103099 of `240ef0fc`: a retirement takes over a minute, since control has no leader | SEEDA |
-| Seed 10004300027 of `808eec77`, with small thresholds: a delete stays `purging` | Cluster time was three hours behind, so nothing went cold. SEEDB |
+| Seed 754103099 of `240ef0fc`: a retirement takes over a minute, since control has no leader | [Open](bugs/two-rare-waits-of-control.md), and in the README |
+| Seed 10004300027 of `808eec77`, with small thresholds: a delete stays `purging` | Cluster time was three hours behind, so nothing went cold. Likewise open |
+| Seed 754200727 of `71259211` and `0fb7fd1b`: control has no leader for 105 s, with all nodes up | **Open, and not traced.** One member's disk was wiped, and put back old before it could vote again. Another's was full, and all then lost power |
+| Seed 1004200994 of `71259211`: `recover` asks about an order | After a lost majority of control, as the manual says. The trial's operator gives no answer there, so this seems the trial's fault. It is not mended |
 
 ### The scripts of old bugs
 
@@ -86,6 +119,7 @@ A verdict is by reading, unless it names a run.
 | `53ed5e8c` and `1ab1d446`, late uploads | Stricter | An upload must be refused after its expiry too. Only empty objects may stay, and another test requires them gone within an hour |
 | `0d5ec0c2`, PromQL's ties | **Weaker** in the sign of a zero; stricter otherwise | Against Prometheus, either zero now passes in a quantile and in more extremes. The three ways of evaluation must agree with each other, bit for bit |
 | `b5524437`, `62f5489f` and `994eab0e` | As strict | They remove races from the tests' own set-ups. No limit changed |
+| `61ece51e` | **Weaker** twice, and not restored | The test of a successor demands only that both nodes hear of it, and no longer every point. That of a benched member repeats its slow spell until it shows, and has 60 s to settle in place of 10 |
 | The limit on deletes, `limit_test.go` | Stricter | Large deletes must now be taken. The number of deletes is still an expected failure |
 | `ba4e6a50`, `0c13f040`, `c0514ce1`, `12acbd65` and `2b3fb618` | Stricter | Each adds a demand or a case |
 
@@ -106,7 +140,7 @@ Of the 53 that had a script, 10 were still listed when this check began.
 | 8 | **Not fixed, but flagged.** The answer now has a doubt, a warning or a loss that is not proven, and the script demands that. [Promises](../docs/promises.md#what-is-outside-them) lists them |
 | 3 | Telegraf's faults remain. The files that met them are withdrawn |
 
-Five of those scripts are in `long`, which `.ci/run` leaves out. The nine scripts there that need no quiet cores held on `808eec77`. HEAVY
+Five of those scripts are in `long`, which `.ci/run` leaves out. The nine scripts there that need no quiet cores held on `808eec77`. That of a returning zone held on `71259211`, and that of a store's memory was not run. That of a stolen core broke in four runs beside other tests, one on `37932b25`, with waits of 7 to 19 s. Two more tries did not set up, so it has not been shown to hold.
 The issues that had a test in Go now have one that must pass.
 
 ## What the simulator draws

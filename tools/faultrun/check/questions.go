@@ -43,8 +43,8 @@ func (c *checker) mayOmit(read *record.Read, p *point) bool {
 	case record.Band:
 		return voltage <= record.BandMax || !p.mustShow(record.VoltageField, read)
 	case record.Top:
-		return len(read.Rows) == record.TopRows &&
-			(ranksBelow(read.Rows[record.TopRows-1], p.meter, voltage) || !p.mustShow(record.VoltageField, read))
+		isOutranked := len(read.Rows) == record.TopRows && ranksBelow(read.Rows[record.TopRows-1], p.meter, voltage)
+		return isOutranked || !p.mustShow(record.VoltageField, read)
 	case record.Latest, record.Silent:
 		if i := slices.IndexFunc(read.Rows, func(row record.Row) bool { return row.Meter == p.meter }); i >= 0 {
 			return p.time < read.Rows[i].Time
