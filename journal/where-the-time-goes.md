@@ -152,4 +152,6 @@ In the third run the cold store's disk filled only after the load had ended, so 
 
 ## The next question
 
+[The fall](the-fall.md) answers this, and [the runs after it](a-thousand-machines.md) have their own entry.
+
 Why does the loss of one store in 30 cost two thirds of the throughput, and why does its return not mend that? The kill came while data was going cold, and stores had been short of time for two minutes. The simulator's [stall of most stores](../internal/sim/trial/stall_test.go) may be the same thing. [The answer](the-fall.md) is two other faults.
