@@ -41,7 +41,7 @@ These ran side by side at `c0b7efa5`, once each, in a pool of 330 machines. Abov
 | `main.plan` | 58 of 58. It stored 4.0 million points a second through the kill, but one generator was 14 to 24 s behind for half the run, and two more at the end. Upkeep was 87 s overdue | At the same time, with six generators and one cold store, five fell a minute behind and gave up. The sixth then kept up |
 | `heat.plan` | 120 of 156, with a worst p99 of 1,585 ms and a longest wait of 10.9 s | 8 of 156; 730 ms |
 | `heat-collectors.plan` | 111 of 156. The worst were the first five, at 2.1 to 5.9 s | 14 of 156 |
-| `heat-scattered.plan` | It kept up through the kill at second 1,000. From the pause at 1,100 it fell behind, and by 1,200 a generator was a minute behind. The other two had not finished when the machines were given back. Not traced | 19 of 156; 668 ms |
+| `heat-scattered.plan` | It kept up through the kill at second 1,000. From the pause at 1,100 it fell behind, and by 1,200 a generator was a minute behind. The store that was emptied at 1,190 had not got all its replicas back by 1,400, so that second's kill took a group's majority. Every request had points for it, and writes all but stopped. Nobody ran `recover`, and two generators had not finished when the machines were given back | 19 of 156; 668 ms |
 
 Every audit that ended was clean. Stores lost 10 to 13% of their time to their hosts.
 
@@ -53,7 +53,8 @@ Every audit that ended was clean. Stores lost 10 to 13% of their time to their h
 |---|---|
 | Stolen time on the path of a request | In `next.plan` a call's p99 before the cut was 119 ms, but the busiest router lost 56% of its time, and three generators had twice the median wait of the rest |
 | Sending | Stores spend more on it than on computing: 20 to 31% against 12 to 27 |
-| No room on a small cluster | In `heat-scattered.plan`, `status` said that a zone's loss would need 117% of a core. Once senders were behind, their resent points cost several times as much, and kept the stores full |
+| No room on a small cluster | In `heat-scattered.plan`, `status` said that a zone's loss would need 117% of a core. While senders were behind, the slowest leader lost 38% of its time and had none idle, and the others were 23% idle |
+| Repair on full stores | In that run it had not ended after 210 s, which turned the next fault into an outage |
 | The cut's own wait | It is 1.5 to 3 s at every size from 180 stores up, and under 1 s on one machine. Not traced |
 
 Left to try: size the front by its slowest leader, make resent and late points cheaper, and serve live points first within a leader.
