@@ -29,6 +29,8 @@ const (
 	markAskPause   = 100 * time.Millisecond
 	// lateAskPause is the pause between questions once the node runs without a peer's answer.
 	lateAskPause = time.Second
+	// lateAskRound outlasts a question that goes unanswered and the pause after it, with a second to spare.
+	lateAskRound = markAskTimeout + lateAskPause + time.Second
 	bootsKept    = 256
 )
 
@@ -152,7 +154,7 @@ func (m *marks) remembers(seen cluster.Mark) bool {
 func (h *Host) clearDisk(view *cluster.View, control []string) {
 	earlier := h.marks.earlier
 	if len(earlier) == 0 {
-		h.forget(0, "")
+		h.forget(0, "", 0)
 		return
 	}
 	last := earlier[len(earlier)-1]
@@ -169,7 +171,7 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 			if !h.marks.remembers(seen) {
 				behind = addr + " has seen this disk further along, so it is an old copy"
 				if cleared && h.Disk() == last.Disk {
-					h.forgetSoon(behind)
+					h.forgetSoon(behind, h.restAfterExposure(addr))
 				}
 			}
 			answered.Changed()
@@ -196,7 +198,7 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 	}
 	mu.Unlock()
 	if reason != "" {
-		h.forget(0, reason)
+		h.forget(0, reason, 0)
 	}
 }
 
@@ -256,19 +258,30 @@ func (h *Host) askMark(addr string, id uint64) cluster.Mark {
 	}
 }
 
+// restAfterExposure returns how long a running disk that an observer has exposed takes no new replica. Control may be about to expose a
+// second disk of the same groups, whose node has yet to ask again. A replica that was copied from that one meanwhile would keep
+// the group's majority, and nothing would show that both had forgotten a write. A peer needs no such wait, since its log shows that.
+func (h *Host) restAfterExposure(observer string) time.Duration {
+	if slices.Contains(h.observers(h.view.Load(), nil), observer) {
+		return 0
+	}
+	return lateAskRound
+}
+
 // forgetSoon gives up the running disk from a caller that cannot wait.
-func (h *Host) forgetSoon(reason string) {
+func (h *Host) forgetSoon(reason string, rest time.Duration) {
 	m := &h.marks
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if id := m.own.Disk; id != m.leaving {
 		m.leaving = id
-		h.Runtime.Go(func() { h.forget(id, reason) })
+		h.Runtime.Go(func() { h.forget(id, reason, rest) })
 	}
 }
 
-// forget sets every replica aside and takes a new identity. Control then adds the node to its groups anew.
-func (h *Host) forget(id uint64, reason string) {
+// forget sets every replica aside and takes a new identity. Control then adds the node to its groups anew, but
+// it starts no replica until it has rested.
+func (h *Host) forget(id uint64, reason string, rest time.Duration) {
 	h.roster.Acquire(1, sched.Forever)
 	defer h.roster.Release(1)
 	if h.Disk() != id {
@@ -282,4 +295,7 @@ func (h *Host) forget(id uint64, reason string) {
 	h.setAside(slices.Concat(h.stored, h.Replicas()), quarantine.Doubt{Reason: reason}, durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}}))
 	h.stored = nil
 	h.marks.begin(boot)
+	if rest > 0 {
+		sched.Sleep(h.Runtime, rest)
+	}
 }

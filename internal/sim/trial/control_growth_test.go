@@ -2,6 +2,7 @@ package trial
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,4 +36,19 @@ func TestControlOutlivesARestartOfAMemberThatJoinedJustAsAnotherDied(test *testi
 		test.Skip("a known issue: control has no leader")
 	}
 	test.Error("the known issue is gone, so let this test require that")
+}
+
+// This is expected to fail. A wiped member returns on an old disk while it is being replaced, and its former replica then neither answers
+// nor counts as lost. The leader restarts while the third member is behind, and gets no proof. Only this seed is known to show it, so a
+// change to the servers can hide it.
+func TestControlOutlivesARestartBesideAWipedMemberOnAnOldDisk(test *testing.T) {
+	const seed = 754200727
+	switch failure := thisProgram().runShard(test.Context(), seed, 1)[0].Failure; {
+	case strings.Contains(failure, "the control group cannot serve: it has no leader"):
+		test.Skip("a known issue: control has no leader")
+	case failure != "":
+		test.Error(failure)
+	default:
+		test.Error("the seed no longer shows the known issue: require that if it is fixed, and otherwise script it")
+	}
 }

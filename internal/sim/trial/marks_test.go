@@ -87,34 +87,64 @@ func TestAnOldDiskThatIsExposedLateAndASecondOneAreNoProvenLoss(test *testing.T)
 	})
 }
 
+// putTwoDisksBackUnseen has the first two stores forget a write that the third has missed, while control is cut off.
+func (t *trial) putTwoDisksBackUnseen() (mend func()) {
+	stores, router := t.with(cluster.Store), t.with(cluster.Router)[0]
+	t.await("a first write", recoveryLimit, t.writeEverywhere)
+	t.cold.Failure = 1                           // so that no manifest tells of the next
+	old := []*host{stores[0], stores[1], router} // The router is the groups' witness.
+	var images []sim.Image
+	for _, h := range old {
+		images = append(images, h.machine.Disk.Copy())
+	}
+	t.takeDown(stores[2], true)
+	t.Sleep(3 * time.Second)
+	t.await("a write", recoveryLimit, t.writeEverywhere)
+	t.Sleep(2 * witnessTime)
+	mend = t.isolate(t.with(cluster.Control))
+	t.onEvent = func(*host) { clear(t.elected) } // The old disks count their terms anew.
+	for i, h := range old {
+		t.takeDown(h, true)
+		h.machine.Disk.Restore(images[i])
+	}
+	for _, h := range append(old, stores[2]) {
+		h.keptDown--
+	}
+	t.Sleep(4 * witnessTime)
+	return mend
+}
+
+func (t *trial) declaresLoss() bool { return len(t.groupOf(t.meters[0]).Losses) > 0 }
+
 // The nodes report their new boots to control before they ask it again how far it had seen their disks get.
 func TestTwoOldDisksThatOnlyControlHasSeenShowALossWhenControlReturns(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
-		stores, router := t.with(cluster.Store), t.with(cluster.Router)[0]
-		t.await("a first write", recoveryLimit, t.writeEverywhere)
-		t.cold.Failure = 1                           // so that no manifest tells of the next
-		old := []*host{stores[0], stores[1], router} // The router is the groups' witness.
-		var images []sim.Image
-		for _, h := range old {
-			images = append(images, h.machine.Disk.Copy())
-		}
-		t.takeDown(stores[2], true)
-		t.Sleep(3 * time.Second)
-		t.await("a write", recoveryLimit, t.writeEverywhere)
-		t.Sleep(2 * witnessTime)
-		mend := t.isolate(t.with(cluster.Control))
-		t.onEvent = func(*host) { clear(t.elected) } // The old disks count their terms anew.
-		for i, h := range old {
-			t.takeDown(h, true)
-			h.machine.Disk.Restore(images[i])
-		}
-		for _, h := range append(old, stores[2]) {
-			h.keptDown--
-		}
-		t.Sleep(4 * witnessTime)
+		mend := t.putTwoDisksBackUnseen()
 		mend()
-		if t.Sleep(6 * witnessTime); len(t.routersView().Groups[t.groupOf(t.meters[0]).ID].Losses) == 0 {
+		if t.Sleep(6 * witnessTime); !t.declaresLoss() {
 			test.Error("no loss is declared")
 		}
 	})
+}
+
+// This is expected to fail. The first disk's replicas are made anew from the second's before control can expose that too.
+func TestTwoOldDisksShowALossThoughOneReachesControlMuchLater(test *testing.T) {
+	declared := false
+	play(test, controlApart(3), func(t *trial) {
+		second := t.with(cluster.Store)[1]
+		mend := t.putTwoDisksBackUnseen()
+		disk := second.node.Host.Disk()
+		mendSecond := t.sever([]*host{second}, t.with(cluster.Control))
+		mend()
+		t.Sleep(4 * witnessTime)
+		mendSecond()
+		if t.Sleep(6 * witnessTime); second.node.Host.Disk() == disk {
+			test.Error("the second old disk has kept its identity")
+		}
+		declared = t.declaresLoss()
+	})
+	if !declared {
+		test.Skip("a known issue: no loss is declared")
+	}
+	test.Error("the known issue is gone, so let this test require that")
 }
