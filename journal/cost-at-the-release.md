@@ -122,3 +122,9 @@ Figures are milliseconds of processor time, the median of three rounds.
 
 Wattshed's scans took twice as long as in the earlier trial, and the peer's did not. I did not find out why. The machine differs, and here the autopilot had split the fleet halfway through its history, so that one store did half the work.
 On 13 minutes of new data, the mean of means took 293 and 196 ms with the earlier trial's build and 269 and 309 with this one. That rules out twice, but not a smaller loss.
+
+## The whole steady state, at the end
+
+One run of `4694663c` on a quiet machine gave **938,951 points a CPU-second,** or 1,065 ns a point, where `0c01f0b0` had given 971,000 and 1,030. The heatwave thus needs 4.25 cores. No baseline ran beside it.
+The fleet's run had a worst p99 of 142 ms, and a query cost 0.68 ms. The sped-up run had a clean audit, but **a worst p99 of 903 ms,** and a query cost 1.83 ms. So the 221 ms [above](#the-gate-as-data-goes-cold) did not repeat. Neither difference is traced.
+The dearest stages were queries (230 ns a point), the router (197), summaries (109), sealing (95) and applying (89).

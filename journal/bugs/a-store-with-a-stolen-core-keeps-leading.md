@@ -9,3 +9,5 @@
 **Fix.** Stores [count their spare time](../spare-time.md), and one that has none passes its groups to members that have.
 
 **Test.** `test/fixed/long/store-with-a-stolen-core-keeps-leading.py`.
+
+**It is not wholly fixed.** In alternating runs on a quiet machine, the script held twice at `37932b25` and once had a wait of 6.4 s. At `4694663c` it held once, had a wait of 5.8 s once, and once did not set up. Two leads moved each time, and nothing was refused. The README lists it.
