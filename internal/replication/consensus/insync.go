@@ -175,6 +175,19 @@ func (c *recorder) tick() {
 	if c.gate != nil {
 		c.gate.Tick(c.situation())
 		c.review()
+		c.overtakeColdStore()
+	}
+}
+
+// overtakeColdStore has the group go on in a term that the cold store will take, if that is to become a witness. A copy of the cluster
+// may have left a later term there. The present witnesses then store each record, so nothing else shows that it is refused.
+func (c *recorder) overtakeColdStore() {
+	r := c.r
+	if !slices.ContainsFunc(c.coming.Nodes, cluster.IsColdWitness) {
+		return
+	}
+	if term := r.host.ColdWitness.Kept(r.Group).Term; term > r.hard.Term {
+		r.takeTerm(term)
 	}
 }
 
