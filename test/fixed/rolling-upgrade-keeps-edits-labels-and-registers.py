@@ -105,7 +105,7 @@ def case() -> tuple[bool, str]:
         fleet.edit(number, via)
         if wrong := fleet.faults(r1) + fleet.faults(r2) + [str(r) for r in fleet.refusals]:
             return False, f"after step {number}: {wrong[:4]}"
-    assert not TRIGGER or soon(lambda: any(n.log("format=5") for n in c.stores), 20), "the format did not rise"
+    assert not TRIGGER or soon(lambda: any(n.log("format=6") for n in c.stores), 20), "the format did not rise"
     edited = now()
     assert soon(lambda: any("end" in r for r in c.read(edited // BUCKET * BUCKET)[2].get("rows", [])), 60), "the edited time did not go cold"
     wrong, doubts = fleet.faults(r1) + fleet.faults(r2), c.read()[2].get("doubts")

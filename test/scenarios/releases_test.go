@@ -17,7 +17,7 @@ import (
 )
 
 // releases are the commits whose clusters, buckets and backups must open whole, oldest first.
-var releases = []string{"af08deb", "0e7b62a", "d5497f8", "c330190e", "4c6f07b7"}
+var releases = []string{"af08deb", "0e7b62a", "d5497f8", "c330190e", "4c6f07b7", "8f602b28"}
 
 // The places of the first release that has this program's wire version, and of the first that can run beside it.
 const firstOfThisWire, firstRolling = 3, 4

@@ -63,7 +63,7 @@ const (
 )
 
 // NewestFormat is the highest format that this program supports.
-const NewestFormat Format = 5
+const NewestFormat Format = 6
 
 // ErrTooOld marks data of a format above NewestFormat.
 var ErrTooOld = errors.New("this program is too old for the cluster's format; upgrade it")
