@@ -100,9 +100,10 @@ func (n *notes) dropBelow(b bucket.Bucket, view *cluster.View, revision uint64) 
 func (n *notes) list(b bucket.Bucket, view *cluster.View) (revisions []uint64, _ error) {
 	folder := n.folder(view)
 	err := b.List(folder, func(name string, _ int64) error {
-		revision, err := strconv.ParseUint(strings.TrimPrefix(name, folder), 10, 64)
-		revisions = append(revisions, revision)
-		return err
+		if revision, err := strconv.ParseUint(strings.TrimPrefix(name, folder), 10, 64); err == nil {
+			revisions = append(revisions, revision)
+		}
+		return nil
 	})
 	return revisions, err
 }
@@ -126,10 +127,14 @@ func (n *notes) look(view *cluster.View) error {
 
 // lookWhile looks once in each bucket that the view names, for as long as that is needed. A store whose control is at work never does.
 func (n *notes) lookWhile(needed func() bool) {
-	for ; needed(); sched.Sleep(n.agent.Runtime, lookPause) {
+	for warned := false; needed(); sched.Sleep(n.agent.Runtime, lookPause) {
 		view := n.agent.View()
 		if view.Formed() && n.agent.Overdue() && view.FenceNotes(n.agent.Site()) != "" && n.findingFor(view) == nil {
-			_ = n.look(view) // The next round tries again.
+			err := n.look(view)
+			if err != nil && !warned {
+				n.agent.Log.Warn("cannot read its notes in the cold store, so its pledges wait for control or its peers", "error", err)
+			}
+			warned = err != nil
 		}
 	}
 }

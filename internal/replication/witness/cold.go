@@ -190,9 +190,10 @@ type folder struct {
 func (f folder) read() (merged State, spent []State, err error) {
 	var all []State
 	err = f.bucket.List(f.prefix, func(name string, _ int64) error {
-		state, err := parseName(strings.TrimPrefix(name, f.prefix))
-		all = append(all, state)
-		return err
+		if state, ours := parseName(strings.TrimPrefix(name, f.prefix)); ours {
+			all = append(all, state)
+		}
+		return nil
 	})
 	for _, state := range all {
 		covering := 0
@@ -226,18 +227,19 @@ func (s State) name() string {
 	return strings.Join(words, "-")
 }
 
-func parseName(name string) (State, error) {
+// parseName returns false for a name that no state has, such as a folder's marker or another program's copy.
+func parseName(name string) (State, bool) {
 	const head = 5
 	var n []uint64
 	for word := range strings.SplitSeq(name, "-") {
 		number, err := strconv.ParseUint(word, 36, 64)
 		if err != nil {
-			return State{}, fmt.Errorf("the object %q is no witness's state: %w", name, err)
+			return State{}, false
 		}
 		n = append(n, number)
 	}
 	if len(n) < head || n[4] > uint64(len(n)-head) {
-		return State{}, fmt.Errorf("the object %q is no witness's state", name)
+		return State{}, false
 	}
-	return State{Term: n[0], Record: Record{n[1], n[2], n[3], n[head : head+n[4]], n[head+n[4]:]}}, nil
+	return State{Term: n[0], Record: Record{n[1], n[2], n[3], n[head : head+n[4]], n[head+n[4]:]}}, true
 }

@@ -16,13 +16,14 @@ func noteDeparture(b bucket.Bucket, clusterID string, revision uint64) error {
 	return b.Put(departurePrefix(clusterID)+strconv.FormatUint(revision, 10), strings.NewReader(""), 0)
 }
 
-// LastDeparture returns the highest revision that such an object names, or 0.
+// LastDeparture returns the highest revision that such an object names, or 0. Format 4 left other names with the same prefix.
 func LastDeparture(b bucket.Bucket, clusterID string) (last uint64, _ error) {
 	prefix := departurePrefix(clusterID)
 	err := b.List(prefix, func(name string, _ int64) error {
-		revision, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64)
-		last = max(last, revision)
-		return err
+		if revision, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64); err == nil {
+			last = max(last, revision)
+		}
+		return nil
 	})
 	return last, err
 }
