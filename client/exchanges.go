@@ -33,7 +33,7 @@ type Exchange struct {
 	Initial float64   `json:"initial"`
 }
 
-// Exchanges yields those of the query's Meters or Prefix, by meter and then by time. It fails if an import comes between two pages.
+// Exchanges yields those of the query's Meters or Prefix at any time, by meter and then by time. It fails if an import comes between two pages.
 func (c *Client) Exchanges(ctx context.Context, q Query) iter.Seq2[Exchange, error] {
 	return func(yield func(Exchange, error) bool) {
 		for page, err := range tablePages[Exchange](ctx, c, "exchanges", q) {

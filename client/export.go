@@ -31,13 +31,22 @@ type ExportOptions struct {
 	Progress func(ExportProgress)
 }
 
+// checkExport refuses every field that an export would not obey. Its rows are always ByMeter.
+func (q Query) checkExport() error {
+	sent := Query{Prefix: q.Prefix, From: q.From, To: q.To, Step: q.Step, Period: q.Period, Zone: q.Zone, Fields: q.Fields, ByMeter: q.ByMeter}
+	if q.Values().Encode() != sent.Values().Encode() || q.Step != 0 && q.Period != "" {
+		return errors.New("an export chooses meters by Prefix alone, takes neither By nor Hold, and has either a Step or a Period")
+	}
+	return nil
+}
+
 // ExportTo has the stores write the query's rows as Parquet files under a bucket's URL, and returns once they are all there.
-// The rows are readings or, with a Step or a Period, each meter's aggregates. The query must choose its meters by Prefix.
+// The rows are readings or, with a Step or a Period, each meter's aggregates. The query must choose its meters by Prefix alone.
 // It needs an admin's token. After a failure, the same call resumes the export.
 func (c *Client) ExportTo(ctx context.Context, url string, q Query, options ExportOptions) (progress ExportProgress, _ error) {
 	const pause = 100 * time.Millisecond
-	if len(q.Meters)+len(q.Labels)+len(q.By) > 0 || q.Step != 0 && q.Period != "" {
-		return progress, errors.New("an export chooses meters by Prefix alone, and has either a Step or a Period")
+	if err := q.checkExport(); err != nil {
+		return progress, err
 	}
 	if options.Patience == 0 {
 		options.Patience = time.Minute
