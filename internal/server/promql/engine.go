@@ -122,7 +122,8 @@ func (e *Engine) checkExpr(ctx context.Context, r *Request) (warnings []string, 
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	r.parsed = &expr
-	r.naming, warnings, err = e.name(ctx, namesIn(expr))
+	expected, made := namesIn(expr)
+	r.naming, warnings, err = e.name(ctx, expected, made...)
 	return warnings, err
 }
 

@@ -32,7 +32,10 @@ func addPart(parts *[]part, p part) parser.Expr {
 }
 
 // namesAPart reports whether a user's expression has a selector that would be taken for that of a part.
-func namesAPart(expr parser.Expr) bool { return slices.Contains(namesIn(expr), partLabel) }
+func namesAPart(expr parser.Expr) bool {
+	expected, _ := namesIn(expr)
+	return slices.Contains(expected, partLabel)
+}
 
 // cutParts returns the expression with selectors in the place of its parts, which it appends to a list.
 func cutParts(expr parser.Expr, parts *[]part, trustPools bool) parser.Expr {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/prometheus/common/model"
+
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	stored "github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -28,14 +29,16 @@ type naming struct {
 	confined bool
 }
 
-// name returns the naming of a query that uses some names, and a warning if one of them means nothing.
-func (e *Engine) name(ctx context.Context, names []string) (n naming, warnings []string, _ error) {
+// name returns the naming of a query that expects some names, and a warning if one of them means nothing. The names that it makes
+// itself may be the cluster's too, and need not.
+func (e *Engine) name(ctx context.Context, expected []string, made ...string) (n naming, warnings []string, _ error) {
+	names := slices.Concat(expected, made)
 	n.confined = query.AccessOf(ctx).ByLabels()
 	tag := e.reader.View().Settings.MeterTag
 	if tag != MeterLabel && slices.Contains(names, tag) {
 		n.tag = tag
 	}
-	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == MeterLabel || name == tag || isReserved(name) })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == MeterLabel || name == tag || isReserved(name) })
 	if len(names) == 0 {
 		return n, nil, nil
 	}
@@ -45,6 +48,7 @@ func (e *Engine) name(ctx context.Context, names []string) (n naming, warnings [
 	}
 	for _, name := range names {
 		switch i := stored.Index(known, name); {
+		case !slices.Contains(known, name) && !slices.Contains(expected, name):
 		case i < 0 && warnings == nil:
 			all := strings.Join(append([]string{MeterLabel}, known...), ", ")
 			warnings = []string{fmt.Sprintf("no series has the label %.70q, so it counts as empty; the labels are %s", name, all)}
@@ -90,9 +94,9 @@ func (n naming) metric(b *labels.ScratchBuilder, name, meter string, by []string
 	return b.Labels()
 }
 
-// namesIn returns the labels that an expression expects of the stored series. Those that it makes itself count only in a selector.
-func namesIn(expr parser.Expr) []string {
-	var selected, used, made []string
+// namesIn returns the labels that an expression makes, and those that only the stored series can give it.
+func namesIn(expr parser.Expr) (expected, made []string) {
+	var selected, used []string
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		switch n := node.(type) {
 		case *parser.VectorSelector:
@@ -117,7 +121,7 @@ func namesIn(expr parser.Expr) []string {
 		return nil
 	})
 	// label_replace takes an empty source for a constant.
-	return append(selected, slices.DeleteFunc(used, func(name string) bool { return name == "" || slices.Contains(made, name) })...)
+	return append(selected, slices.DeleteFunc(used, func(name string) bool { return name == "" || slices.Contains(made, name) })...), made
 }
 
 func namesOf(matchers []*labels.Matcher) (names []string) {
