@@ -146,8 +146,7 @@ func (g *formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, er
 		err = refuseUnread(r.Body)
 	}
 	if err == nil {
-		// The deadline would otherwise end the answer too.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+		endBody(w)
 	}
 	return held, formError(err)
 }
@@ -165,6 +164,9 @@ func allowBody(w http.ResponseWriter, size int64) {
 	// It fails only on a connection that is closed.
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(formGrace + time.Duration(size)*time.Second/slowestForm))
 }
+
+// endBody follows allowBody once the body has been read. The deadline would otherwise end the answer, and each later one on its connection.
+func endBody(w http.ResponseWriter) { _ = http.NewResponseController(w).SetReadDeadline(time.Time{}) }
 
 // sizeOfChunked returns a positive bound on a body whose length is not given, by looking whether it is small.
 func sizeOfChunked(r *http.Request, limit int64) (int64, error) {

@@ -24,6 +24,7 @@ func inTurns(atOnce int, handler http.HandlerFunc) http.HandlerFunc {
 				writeError(w, http.StatusBadRequest, err.Error())
 				return
 			}
+			endBody(w)
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
