@@ -37,6 +37,7 @@ func (b *Batch) Add(r *Rows) {
 			all.Values[f] = append(all.Values[f][:len(all.Times)], values...)
 		}
 		all.Posted, all.Edits = append(all.Posted, r.Posted...), append(all.Edits, r.Edits...)
+		all.ends = append(all.ends, r.ends...)
 	} else {
 		if len(all.Times) == 0 {
 			all.reset(nil, len(r.Fields))
@@ -95,7 +96,7 @@ func (b *Batch) Drain() iter.Seq[*Rows] {
 		}
 		b.points.Times, b.points.Posted, b.summaries.Times = b.points.Times[:0], b.points.Posted[:0], b.summaries.Times[:0]
 		b.points.Edits, b.meters, b.runs, b.cells = b.points.Edits[:0], b.meters[:0], b.runs[:0], 0
-		b.coded, b.answer = b.coded[:0], nil
+		b.points.ends, b.coded, b.answer = b.points.ends[:0], b.coded[:0], nil
 	}
 }
 

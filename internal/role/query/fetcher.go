@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
@@ -185,11 +186,16 @@ func (f *fetcher) start(p *pages, r room) {
 	p.fetching, p.held, f.inFlight = true, p.held+r.bytes, f.inFlight+r.bytes
 	flying := f.inFlight
 	f.answer.reader.rt.Go(func() {
-		next, onLink, err := p.call(req, priority)
-		now, size := f.answer.reader.rt.Elapsed(), len(next.body)
-		if err == nil {
-			err = f.answer.gatherer.takeCells(&next, priority.large)
-		}
+		var next page
+		var onLink, now time.Duration
+		var size int
+		err := Contain(f.answer.reader.rt, func() (err error) {
+			if next, onLink, err = p.call(req, priority); err != nil {
+				return err
+			}
+			now, size = f.answer.reader.rt.Elapsed(), len(next.body)
+			return f.answer.gatherer.takeCells(&next, priority.large)
+		})
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if err == nil {

@@ -106,7 +106,7 @@ func (p *pager) fetchLabels(reads int, read func(int) error) (err error) {
 			}
 		}
 		defer p.labelTurns.Release(1)
-		err = sched.Parallel(p.rt, reads, reads, read)
+		err = inParallel(p.rt, reads, reads, read)
 	})
 	return cmp.Or(err, p.stopped())
 }

@@ -88,7 +88,11 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	defer pageScratches.Put(m.pageScratch)
 	// The answer skips time in which the group has no rows, and that may be just where it lacks some.
 	asked := request{sel: req.sel, wantsDoubts: req.wantsDoubts}
-	g, err := m.answer(req)
+	var g page
+	err = Contain(c.rt, func() (err error) {
+		g, err = m.answer(req)
+		return err
+	})
 	if errors.Is(err, errShifted) {
 		g = page{flags: flagShifted}
 	} else if err != nil {

@@ -160,7 +160,7 @@ func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
 	work := func(i int, job *admit.Job) {
 		workers[i] = p.newWorker(job)
 		for next := taken.Add(1); next <= int64(len(tasks)); next = taken.Add(1) {
-			errs[i] = tasks[next-1](workers[i])
+			errs[i] = Contain(p.rt, func() error { return tasks[next-1](workers[i]) })
 			if errs[i] != nil {
 				taken.Store(int64(len(tasks)))
 			}

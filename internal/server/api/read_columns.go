@@ -96,8 +96,8 @@ func (c *columnsFormat) appendRows(dst []byte, r *query.Rows) []byte {
 		dst = appendShortText(dst, value)
 	}
 	if dst = appendIntegers(dst, r.Times); kind != partOfPoints {
-		for _, t := range r.Times {
-			dst = binary.LittleEndian.AppendUint64(dst, uint64(answer.End(t)))
+		for i := range r.Times {
+			dst = binary.LittleEndian.AppendUint64(dst, uint64(answer.EndOf(r, i)))
 		}
 	}
 	if r.Raw() {

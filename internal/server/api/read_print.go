@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Spelling a row costs several times as much as reading it. So a long answer hands batches of rows to the router's other cores, as far
@@ -20,6 +21,7 @@ const (
 type printJob struct {
 	rows query.Batch
 	text []byte
+	err  error
 	done chan struct{}
 }
 
@@ -94,12 +96,20 @@ func (p *printer) start() {
 	job, format := p.filling, p.forked
 	p.filling, p.running = nil, append(p.running, job)
 	go p.answer.Assist(func() {
-		job.text = job.text[:0]
-		for rows := range job.rows.Drain() {
-			job.text = format.appendRows(job.text, rows)
+		if job.err = query.Contain(sched.Real{}, func() error { return job.spell(format) }); job.err != nil {
+			// The next answer to take the job must find none of these rows.
+			job.rows, job.text = query.Batch{}, job.text[:0]
 		}
 		job.done <- struct{}{}
 	})
+}
+
+func (j *printJob) spell(format rowFormat) error {
+	j.text = j.text[:0]
+	for rows := range j.rows.Drain() {
+		j.text = format.appendRows(j.text, rows)
+	}
+	return j.rows.Err()
 }
 
 // collect waits for the oldest job, gives its text to the sender, and frees it.
@@ -117,7 +127,7 @@ func (p *printer) collect() {
 	default:
 		p.out.bytes = append(p.out.bytes, job.text...)
 	}
-	p.running, p.err = p.running[1:], cmp.Or(p.err, job.rows.Err())
+	p.running, p.err = p.running[1:], cmp.Or(p.err, job.err)
 	p.idle <- job
 }
 

@@ -4,6 +4,9 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (
@@ -69,7 +72,7 @@ func (js *jobs[State]) renew(key string, work func(context.Context, *job[State])
 	}
 	js.running[key] = j
 	go func() {
-		j.err = work(ctx, j)
+		j.err = query.Contain(sched.Real{}, func() error { return work(ctx, j) })
 		close(j.ended)
 	}()
 	return j

@@ -16,7 +16,9 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -107,15 +109,11 @@ func (e *Engine) evaluateInBatches(ctx context.Context, r Request, spoiler parse
 }
 
 // evaluate runs the engine once. A panic ends only this query, as it would on the request's own task.
-func (b *batch) evaluate(e *Engine, r Request, spoiler parser.Node, use func(parser.Value, Notes) error) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("the evaluation failed: %v", cause)
-		}
-	}()
-	var useErr error
-	err = e.evaluate(b.ctx, r, func(q *querier) { q.batch, q.outerSpoiler = b, spoiler }, func(result parser.Value, own Notes) { useErr = use(result, own) })
-	return cmp.Or(err, useErr)
+func (b *batch) evaluate(e *Engine, r Request, spoiler parser.Node, use func(parser.Value, Notes) error) error {
+	return query.Contain(sched.Real{}, func() (useErr error) {
+		err := e.evaluate(b.ctx, r, func(q *querier) { q.batch, q.outerSpoiler = b, spoiler }, func(result parser.Value, own Notes) { useErr = use(result, own) })
+		return cmp.Or(err, useErr)
+	})
 }
 
 func (b *batches) newBatch() *batch {
