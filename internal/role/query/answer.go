@@ -14,7 +14,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // Extent is the range for which an answer is exact.
@@ -59,8 +58,7 @@ type Answer struct {
 	zeros    *firstZeros
 	doubts   []cluster.Doubt
 	remarks  []string
-	// notices are those of the change feed. One may have meters that a list leaves out.
-	notices []catalog.Notice
+	rereads  rereads
 	// plain is the merger behind rows, for as long as no stage has been added that drops or changes rows. It lets
 	// TakeCoded pass runs on without decoding them.
 	plain *merger

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"slices"
-
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -18,16 +16,12 @@ func (a *Answer) withSharedBuckets(source cursor) cursor {
 	if grain == 1 || a.began.Edits.Last == 0 {
 		return source
 	}
-	all := noticeSet{answer: a, grain: grain}
 	var added []catalog.Notice
+	reserved, most := 0, a.reader.mostRereads()
 	return func() (*Rows, error) {
 		rows, err := source()
 		if rows == nil {
-			if len(added) > 0 {
-				all.notices, added = slices.Concat(a.notices, added), nil
-				all.join()
-				a.notices = all.notices
-			}
+			a.rereads.ofRows = added
 			return nil, err
 		}
 		for i, time := range rows.Times {
@@ -44,8 +38,13 @@ func (a *Answer) withSharedBuckets(source cursor) cursor {
 			if len(added) > 0 && added[len(added)-1] == notice {
 				continue
 			}
-			if err := a.Reserve(bytesOf(notice)); err != nil {
-				return nil, err
+			if len(added) == most {
+				added = catalog.JoinNotices(added, (most+1)/2)
+			} else if len(added) == reserved {
+				reserved++
+				if err := a.Reserve(bytesOf(notice)); err != nil {
+					return nil, err
+				}
 			}
 			added = append(added, notice)
 		}

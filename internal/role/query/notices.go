@@ -2,8 +2,8 @@ package query
 
 import (
 	"cmp"
-	"iter"
 	"slices"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -11,15 +11,17 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// A group's first page of changes says only whether it has notices. The router then fetches those in pages of their own, before any row goes out.
+// A group's first page of changes says only whether it has notices. The router fetches those in pages of their own.
 
 const (
 	// noticeBytes is what a notice takes besides its ids, in a list that grows.
 	noticeBytes = 160
 	// noticePageBytes bounds a page of them, counted likewise.
 	noticePageBytes = 512 << 10
-	// Past maxRereads ranges that need a read, an answer joins neighbours.
+	// Past maxRereads ranges of several meters, a set joins neighbours.
 	maxRereads = 1 << 17
+	// A set's ranges of single meters take about as much as setPages pages.
+	setPages = 16
 )
 
 func bytesOf(n catalog.Notice) int { return noticeBytes + len(n.Start) + len(n.End) }
@@ -52,23 +54,6 @@ func (r *request) announceNotices(g *page, src Source) {
 	}
 }
 
-// gatherNotices collects those of the streams, each of which holds its first page.
-func (a *Answer) gatherNotices(streams []*stream) error {
-	if !a.IsFeed() || len(streams) == 0 {
-		return nil
-	}
-	all := noticeSet{answer: a, grain: coldGrain(opReadings, &a.began.Settings)}
-	all.sharedBelow = roundDown(a.ownersInDoubtBelow(), all.grain)
-	for _, s := range streams {
-		if err := all.fetch(s); err != nil {
-			return err
-		}
-	}
-	all.join()
-	a.notices = all.notices
-	return nil
-}
-
 // ownersInDoubtBelow returns the end of the cold time in which the timeline may not say which group had a meter when it was erased.
 // Folded partitions are not exact, and a backdated scheme may since have dealt out the time that the delete had emptied.
 func (a *Answer) ownersInDoubtBelow() (below int64) {
@@ -83,9 +68,11 @@ func (a *Answer) ownersInDoubtBelow() (below int64) {
 	return below
 }
 
-// A noticeSet is an answer's notices so far.
+// A noticeSet is an answer's notices of some ids.
 type noticeSet struct {
-	answer  *Answer
+	answer *Answer
+	// ids ends earlier whenever the set would grow too large.
+	ids     point.KeyRange
 	notices []catalog.Notice
 	grain   int64 // of a read of cold time
 	// sharedBelow is the answer's ownersInDoubtBelow.
@@ -94,37 +81,93 @@ type noticeSet struct {
 	joined, bytes, reserved int
 }
 
-// fetch adds those of one group.
-func (n *noticeSet) fetch(s *stream) error {
-	req, g := s.req, s.page.page
-	req.onlyNotices, req.resume, req.pageBytes = true, position{}, min(n.answer.reader.pageBytes, noticePageBytes)
-	if listed := req.sel.Meters; len(listed) > maxListed {
-		// The first page was for only a part of the list.
-		req.sel.Meters, req.sel.Keys = nil, point.KeyRange{Start: listed[0], End: point.MeterRange(listed[len(listed)-1]).End}
-		g.flags |= flagNotices
-	}
-	for {
-		for _, notice := range g.notices {
-			n.addOwned(notice, s.partitions)
-		}
-		if len(n.notices) > 2*n.joined {
-			n.join()
-		}
-		more := g.flags&flagNotices != 0
-		lacking := max(0, n.bytes+int(flag(more, int64(req.pageBytes)))-n.reserved)
-		n.reserved += lacking
-		err := cmp.Or(n.answer.Reserve(lacking), n.answer.interrupted())
-		if err != nil || !more {
-			return err
-		}
-		req.resume.time += int64(len(g.notices))
-		if g, _, err = s.call(req, priority{spent: 1}); err != nil {
-			return err
-		} else if g.flags&flagShifted != 0 {
-			return errMoving
-		}
-	}
+func (a *Answer) newNoticeSet() *noticeSet {
+	grain := coldGrain(opReadings, &a.began.Settings)
+	return &noticeSet{answer: a, grain: grain, sharedBelow: roundDown(a.ownersInDoubtBelow(), grain)}
 }
+
+// fill replaces the notices with those from an id on, as far as they fit.
+func (n *noticeSet) fill(from string, sources []noticeSource) error {
+	n.ids, n.notices, n.joined, n.bytes = point.KeyRange{Start: from}, n.notices[:0], 0, 0
+	for _, source := range sources {
+		for whole := false; !whole; {
+			var err error
+			if whole, err = n.fetch(source); err != nil {
+				return err
+			}
+		}
+	}
+	n.join()
+	return nil
+}
+
+// fetch adds those of one group. It stops short if the set's ids change, since a request's pages are counted from its first notice.
+func (n *noticeSet) fetch(from noticeSource) (whole bool, _ error) {
+	a, ids := n.answer, n.ids
+	req, more := from.request(ids)
+	for more {
+		if err := cmp.Or(n.reserve(req.pageBytes), a.interrupted()); err != nil {
+			return false, err
+		}
+		var g page
+		var err error
+		if a.Aside(func() { g, _, err = from.pages.call(req, priority{spent: 1}) }); err != nil {
+			return false, err
+		} else if g.flags&flagShifted != 0 {
+			return false, errMoving
+		}
+		for _, notice := range g.notices {
+			if n.addOwned(notice, from.pages.partitions); len(n.notices) > 2*n.joined {
+				n.join()
+				n.narrow()
+			}
+			if err := n.reserve(req.pageBytes); err != nil || n.ids != ids {
+				return false, err
+			}
+		}
+		more, req.resume.time = g.flags&flagNotices != 0, req.resume.time+int64(len(g.notices))
+	}
+	return true, nil
+}
+
+// reserve has the answer hold the memory for the notices, and for so much more.
+func (n *noticeSet) reserve(more int) error {
+	lacking := n.bytes + more - n.reserved
+	if lacking <= 0 {
+		return nil
+	}
+	n.reserved += lacking
+	return n.answer.Reserve(lacking)
+}
+
+// narrow gives up the later half of the single meters, if they take too much. It must follow join.
+func (n *noticeSet) narrow() {
+	var meters []string
+	bytes, r := 0, n.answer.reader
+	for _, notice := range n.notices {
+		if isOfOneMeter(notice) {
+			meters, bytes = append(meters, notice.Start), bytes+bytesOf(notice)
+		}
+	}
+	if bytes <= min(setPages*r.noticePageBytes(), r.shares.perQuery/16) {
+		return
+	}
+	slices.Sort(meters)
+	n.ids.End = max(meters[len(meters)/2], point.MeterRange(meters[0]).End)
+	for i, notice := range n.notices {
+		n.notices[i] = within(notice, n.ids)
+	}
+	n.notices = slices.DeleteFunc(n.notices, isEmpty)
+	n.join()
+}
+
+func (r *Reader) noticePageBytes() int { return min(r.pageBytes, noticePageBytes) }
+
+func isOfOneMeter(n catalog.Notice) bool {
+	return len(n.End) == len(n.Start)+1 && n.End[len(n.Start)] == 0 && strings.HasPrefix(n.End, n.Start)
+}
+
+func isEmpty(n catalog.Notice) bool { return n.From >= n.To || n.End != "" && n.Start >= n.End }
 
 // addOwned adds the parts of a notice that lie in its group's partitions. Each group takes a delete at a time of its own, so a late one must
 // not speak for another, which may have given a correction since.
@@ -166,13 +209,13 @@ func within(n catalog.Notice, keys point.KeyRange) catalog.Notice {
 	return n
 }
 
-// add takes what a notice has of the answer's meters.
+// add takes what a notice has of the set's ids and the answer's meters.
 func (n *noticeSet) add(notice catalog.Notice) {
 	a := n.answer
 	if len(a.sel.Meters) == 0 {
 		notice = within(notice, a.sel.Keys.AsText())
 	}
-	if notice.From >= notice.To || notice.End != "" && notice.Start >= notice.End || !a.sel.Touches(notice.Keys()) {
+	if notice = within(notice, n.ids); isEmpty(notice) || !a.sel.Touches(notice.Keys()) {
 		return
 	}
 	if !notice.Erased {
@@ -182,41 +225,31 @@ func (n *noticeSet) add(notice catalog.Notice) {
 	n.notices, n.bytes = append(n.notices, notice), n.bytes+bytesOf(notice)
 }
 
-// join sorts the notices, the erased ones first, and makes one of those of a kind that have the same ids and whose times meet.
+// kindOf returns the place of a notice's kind in a set: the erased ones, other single meters, and ranges of several.
+func kindOf(n catalog.Notice) int64 { return flag(!n.Erased, 1+flag(!isOfOneMeter(n), 1)) }
+
+// join sorts the notices, and makes one of those of a kind that have the same ids and whose times meet.
 func (n *noticeSet) join() {
 	slices.SortFunc(n.notices, func(a, b catalog.Notice) int {
-		return cmp.Or(int(flag(b.Erased, 1)-flag(a.Erased, 1)), cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.From, b.From))
+		return cmp.Or(cmp.Compare(kindOf(a), kindOf(b)), cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.From, b.From))
 	})
-	joined, erased := n.notices[:0], 0
+	n.answer.spend(len(n.notices))
+	joined, single := n.notices[:0], 0
 	for _, next := range n.notices {
 		if last := len(joined) - 1; last >= 0 && joined[last].Erased == next.Erased && joined[last].Keys() == next.Keys() && next.From <= joined[last].To {
 			joined[last] = joined[last].With(next)
 		} else {
-			joined, erased = append(joined, next), erased+int(flag(next.Erased, 1))
+			joined, single = append(joined, next), single+int(flag(isOfOneMeter(next), 1))
 		}
 	}
-	joined = append(joined[:erased], catalog.JoinNotices(joined[erased:], maxRereads)...)
+	joined = append(joined[:single], catalog.JoinNotices(joined[single:], n.answer.reader.mostRereads())...)
 	n.notices, n.joined, n.bytes = joined, len(joined), 0
 	for _, notice := range n.notices {
 		n.bytes += bytesOf(notice)
 	}
 }
 
-// Reread yields the ranges that a reader of the change feed must drop, and unless they are erased read afresh. They have only its own meters.
-func (a *Answer) Reread() iter.Seq[catalog.Notice] {
-	return func(yield func(catalog.Notice) bool) {
-		for _, n := range a.notices {
-			if len(a.sel.Meters) == 0 && !yield(n) {
-				return
-			}
-			first, _ := slices.BinarySearch(a.sel.Meters, n.Start)
-			for _, meter := range a.sel.Meters[first:] {
-				if n.End != "" && meter >= n.End {
-					break
-				} else if !yield(within(n, point.MeterRange(meter))) {
-					return
-				}
-			}
-		}
-	}
+// mostRereads is maxRereads, or as many as take a fifth of a query's memory with the longest ids.
+func (r *Reader) mostRereads() int {
+	return max(1, min(maxRereads, r.shares.perQuery/5/(noticeBytes+2*point.MaxMeterLen)))
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"math"
 	"net/url"
@@ -16,11 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/role/query"
-	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -148,29 +143,6 @@ func TestAGroupTellsOnlyOfItsOwnPartOfADelete(t *testing.T) {
 	rig.takeEverywhere(catalog.Edited{})
 	rig.Edited[p.Group] = catalog.Edited{Erasures: catalog.Erasures{erasure}.Table()}
 	rig.requireReread("prefix=", fmt.Sprintf(`{"start":%q,"end":"%[1]s\u0000","from":%d,"to":%d,"erased":true}`, erasure.Meter, erasure.From/1e9, p.Until/1e9))
-}
-
-func TestTheRangesOfALargeDeleteCountAgainstTheRoutersMemory(t *testing.T) {
-	rig, erasures := newFeedRig(t), make(catalog.Erasures, 130_000)
-	for i := range erasures {
-		erasures[i] = catalog.Erasure{Meter: fmt.Sprintf("m%0120d", i), To: 60e9, Posted: 710e9}
-	}
-	rig.takeEverywhere(catalog.Edited{})
-	rig.Edited[rig.Current.Timeline.Place([]byte("m"), 0).Group] = catalog.Edited{Erasures: erasures.Table()}
-	if _, body, err := rig.ask("/v1/changes?precision=s&from=700&prefix="); err != nil || strings.Count(body, "erased") != len(erasures) || !json.Valid([]byte(body)) {
-		t.Errorf("the answer has %d ranges, and %v", strings.Count(body, "erased"), err)
-	}
-	reader := query.NewReader(sched.Real{}, rig.Cluster)
-	for range 12 {
-		answer, err := reader.Run(t.Context(), plan.Plan{Scan: point.Selector{From: 700e9, To: 720e9}}.Reduced(plan.Changes{}))
-		if rpc.CodeOf(err) == rpc.Overloaded {
-			return
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(answer.Close)
-	}
-	t.Error("the router holds more ranges than it has memory for")
 }
 
 func TestAGroupThatErasesAPartOfAColdBucketHasAllOfItReread(t *testing.T) {

@@ -132,15 +132,14 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 func (j *jsonFormat) appendState(dst []byte, err error, ended bool) []byte {
 	lost, _ := errors.AsType[*query.LostError](err)
 	if err != nil && lost == nil {
-		// The error's own keys follow the rows, in place of its opening brace.
-		at := len(dst)
-		dst = appendJSON(dst, newErrorBody(readStatus(err), err.Error()))
-		dst[at] = ','
-		return append(dst, '\n')
+		return appendFailure(dst, err)
 	}
 	a, p := j.answer, j.form.precision
 	if a.IsFeed() {
-		dst = appendJSON(append(j.form.appendReread(dst, a), `,"cluster":`...), a.Cluster())
+		if dst = j.form.appendReread(dst, a); a.RereadFailure() != nil {
+			return appendFailure(dst, a.RereadFailure())
+		}
+		dst = appendJSON(append(dst, `,"cluster":`...), a.Cluster())
 	}
 	dst = p.appendTime(append(dst, `,"from":`...), a.From)
 	dst = p.appendTime(append(dst, `,"to":`...), a.To)
@@ -176,6 +175,14 @@ func (j *jsonFormat) appendState(dst []byte, err error, ended bool) []byte {
 		return append(j.appendLost(dst, lost), `,"complete":false}`+"\n"...)
 	}
 	return append(strconv.AppendBool(append(dst, `,"complete":`...), ended), "}\n"...)
+}
+
+// appendFailure ends the answer's object with the error's own keys.
+func appendFailure(dst []byte, err error) []byte {
+	at := len(dst)
+	dst = appendJSON(dst, newErrorBody(readStatus(err), err.Error()))
+	dst[at] = ','
+	return append(dst, '\n')
 }
 
 func (j *jsonFormat) appendDoubts(dst []byte) []byte {

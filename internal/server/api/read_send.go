@@ -89,7 +89,10 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	if unsent != nil && out.begun {
 		return
 	}
-	err = cmp.Or(unsent, printer.err, err)
+	if answer.IsFeed() && f.isTable() && !out.begun {
+		countRereads(w.Header(), f, answer)
+	}
+	err = cmp.Or(unsent, printer.err, answer.RereadFailure(), err)
 	// An answer that touches a known loss still has all its rows.
 	if _, lost := errors.AsType[*query.LostError](err); err != nil && !lost && !out.begun {
 		writeReadError(w, err)
@@ -100,9 +103,6 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		if unwarned := late.update(out.begun); table {
 			err = cmp.Or(err, unwarned)
 		}
-	}
-	if answer.IsFeed() && f.isTable() && !out.begun {
-		countRereads(w.Header(), f, answer)
 	}
 	f.spill = func(ending []byte) []byte {
 		if unsent != nil {
