@@ -153,7 +153,7 @@ func (s *Store) offer(w *write, view *cluster.View) {
 			refused = append(refused, unread...)
 		}
 	}
-	w.machine.gatherer.offer(w.withEntry(w.machine.thenLate(c, w.lateBelow), refused))
+	w.machine.gatherer.offer(w.withEntry(w.machine.thenLate(c, w.lateBelow), refused, w.replica))
 }
 
 // letTrickle returns the places of those new meters that the trickle has no room for. A parcel holds the points of one request, and the

@@ -244,10 +244,11 @@ func (s *Store) serveHistories(req *rpc.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := s.machine(r.Group)
-	if m == nil {
-		return nil, errClosed
+	applied, err := r.Read(readTimeout)
+	if err != nil {
+		return nil, err
 	}
+	m := applied.(*machine)
 	histories := m.keeper.Histories(string(choice))
 	if len(histories) == 0 && m.recovery.Searching(m.Catalog()) {
 		return nil, rpc.Errorf(rpc.Unavailable, "group %d is still searching the cold store", r.Group)

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/replication/acks"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -184,6 +185,14 @@ func (m *machine) post(f *flight) error {
 	if m.engine.Backlogged() {
 		return errLateBusy
 	}
+	// An edit may have changed any stored value, so the snapshot must have all that was acknowledged, by whichever leader.
+	applied, confirm, err := m.replica.ReadAhead(readTimeout)
+	if err != nil {
+		return err
+	}
+	if applied != consensus.Machine(m) {
+		return errClosed
+	}
 	// The postings ahead are listed before the snapshot is taken, so one that is applied in between is not missed.
 	posting, err := m.compareLate(f.calls, f.late, m.poster.aheadOf(f))
 	if err != nil {
@@ -193,6 +202,7 @@ func (m *machine) post(f *flight) error {
 		return errClosed
 	}
 	if posting == nil {
+		f.confirm = confirm
 		return err
 	}
 	if f.annex, err = m.engine.AnnexOf(*posting); err != nil {

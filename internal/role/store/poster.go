@@ -33,6 +33,8 @@ type flight struct {
 	late  *lateBatch
 	// failures is the poster's count when the batch was compared.
 	failures int
+	// confirm shows that the replica still led when it compared a batch that needed no posting.
+	confirm func() error
 	// The rest is set only if the batch needed a posting.
 	annex      *annex.File
 	proposedAt time.Duration
@@ -188,19 +190,19 @@ func (p *poster) land() (f *flight, more bool, err error) {
 	p.mu.Lock()
 	f = p.flights[0]
 	p.mu.Unlock()
-	if f.annex != nil {
-		if err = errPostingTimeout; f.applied.Wait(f.deadline.Left()) {
-			err = f.err
-		}
+	if f.annex == nil {
+		err = f.confirm()
+	} else if err = errPostingTimeout; f.applied.Wait(f.deadline.Left()) {
+		err = f.err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case err != nil:
+	case f.annex != nil && err != nil:
 		p.failures++
 	case f.annex != nil:
 		p.restraint.observe(pointsIn(f.calls), f.appliedAt-f.proposedAt, f.appliedAt)
-	case f.failures != p.failures:
+	case err == nil && f.failures != p.failures:
 		// Its repeats and conflicts may be those of a posting that never took effect.
 		err = errVoid
 	}

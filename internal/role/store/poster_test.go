@@ -23,7 +23,7 @@ func TestRepeatsOfAPostingHoldOnlyIfThatTakesEffect(t *testing.T) {
 		rt := sched.Real{}
 		p.admit(&lateCall{}, rt)
 		posting := &flight{annex: new(annex.File), applied: rt.NewSignal(), deadline: sched.After(rt, time.Minute), err: c.result}
-		repeats := new(flight)
+		repeats := &flight{confirm: func() error { return nil }}
 		p.launch(posting)
 		if ahead := p.aheadOf(repeats); len(ahead) != 1 {
 			t.Fatalf("%s: %d postings are ahead", name, len(ahead))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -44,12 +45,16 @@ func emptyMachine(t testing.TB) *machine {
 	return &machine{engine: engine}
 }
 
+type term uint64
+
+func (t *term) Leads() uint64 { return uint64(*t) }
+
 // throughLog returns how many of a write's points are logged, and its outcomes if the log gives them all the same one.
 func throughLog(w *write, refused []int, outcome point.Outcome) (logged int, outcomes []byte) {
 	c := w.withEntry(call{reply: func(encoded []byte, _ error) {
 		answer, _ := batch.ReadAnswer(encoded)
 		outcomes = answer.Outcomes
-	}}, refused)
+	}}, refused, new(term(1)))
 	switch outcome {
 	case point.Stored:
 		c.answer(0, nil, nil)
@@ -84,6 +89,23 @@ func TestOnlyAParcelThatWasAcceptedStaysOutOfTheLog(t *testing.T) {
 		logged, got := throughLog(&write{machine: m, points: callOf(step.parcels...)}, nil, step.given)
 		if logged != step.logged || !bytes.Equal(got, step.want) {
 			t.Errorf("%s: %d points were logged, and the outcomes are %v", step.name, logged, got)
+		}
+	}
+}
+
+func TestRepeatsHoldOnlyWithinOneEstablishedTerm(t *testing.T) {
+	for _, step := range []struct {
+		sorted, committed term
+		logged            int
+		want              error
+	}{{2, 2, 0, nil}, {0, 2, minReplayPoints, nil}, {2, 4, 0, errLeadMoved}, {2, 0, 0, errLeadMoved}} {
+		w, lead := &write{machine: emptyMachine(t), points: callOf(parcelOf(minReplayPoints, "a", 100, 1))}, step.sorted
+		throughLog(w, nil, point.Stored)
+		var got error
+		c := w.withEntry(call{reply: func(_ []byte, err error) { got = err }}, nil, &lead)
+		lead = step.committed
+		if c.answer(0, nil, nil); c.points != step.logged || !errors.Is(got, step.want) {
+			t.Errorf("%+v: %d points were logged, and the answer is %v", step, c.points, got)
 		}
 	}
 }

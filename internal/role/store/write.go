@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -137,9 +138,16 @@ func (w *write) whole() call {
 
 // withEntry returns a call like c, with its entry. That lacks the points at some places, which are answered as Unavailable. It also
 // lacks the late ones, which are TooOld, and the parcels that are known to be repeats.
-func (w *write) withEntry(c call, refused []int) call {
-	m, next := w.machine, c
-	repeats, fresh := m.replays.sort(w.points, max(m.engine.Floor(), w.lateBelow, m.Catalog().EditedUntil))
+//
+// Those are judged here and not in the log, so that holds only if the replica has applied all edits of earlier leaders, and no other
+// has led by the time that the entry is committed.
+func (w *write) withEntry(c call, refused []int, lead interface{ Leads() (term uint64) }) call {
+	m, next, term := w.machine, c, lead.Leads()
+	unedited := int64(math.MaxInt64)
+	if term != 0 {
+		unedited = m.Catalog().EditedUntil
+	}
+	repeats, fresh := m.replays.sort(w.points, max(m.engine.Floor(), w.lateBelow, unedited))
 	var settled []byte // nil, or an outcome for each point, which is Stored for those of the entry
 	if next.points = w.points.Len(); len(refused) > 0 || len(repeats) > 0 || w.someLate {
 		settled = w.settle(refused, repeats)
@@ -147,6 +155,9 @@ func (w *write) withEntry(c call, refused []int) call {
 	}
 	next.entry = w.points.AppendNumbered(entry.Points{}.Encode(), m.engine, settled)
 	next.reply = func(encoded []byte, err error) {
+		if err == nil && len(repeats) > 0 && lead.Leads() != term {
+			err = errLeadMoved
+		}
 		answer, _ := batch.ReadAnswer(encoded)
 		if settled != nil {
 			answer.Points, answer.Outcomes = len(settled), fillIn(settled, answer.Outcomes)

@@ -11,6 +11,13 @@ var editBugs = []bug{
 	{"trust a new leader to know a piece's hot points", directed(trialFolder, "TestASplitBucketIsCompletedUnderANewLeader"), []edit{
 		{"role/store/staging_copies.go", "return may || p.machine.replica.TookOverWithin(age)", "return may && p.machine.replica.TookOverWithin(age)"},
 	}},
+	{"a deposed leader judges late points", directed(trialFolder, "TestADeposedLeaderJudgesNoLatePoint"), []edit{
+		{"role/store/late.go", "m.replica.ReadAhead(readTimeout)", "consensus.Machine(m), func() error { return nil }, error(nil)"},
+	}},
+	{"a returning leader trusts the repeats that it remembers", directed(trialFolder, "TestAReturningLeaderTakesNoErasedRequestForARepeat"), []edit{
+		{"role/store/write.go", "m, next, term := w.machine, c, lead.Leads()", "m, next, term := w.machine, c, max(1, lead.Leads())"},
+		{"role/store/write.go", "len(repeats) > 0 && lead.Leads() != term", "false"},
+	}},
 	{"the open window takes an edited point", directed(trialFolder, "TestEditsOutlastARestore"), []edit{
 		{"storage/hot/engine.go", "c.EditedUntil > e.Floor()", "c.EditedUntil < 0"},
 	}},
