@@ -42,6 +42,9 @@ type Summaries struct {
 type Runs struct {
 	// Fields and Labels name the columns of each Run.
 	Fields, Labels []string
+	// Basis has the versions of the labels and exchanges that the rows depend on, and a field's kind. Answers that differ in none of
+	// these fit together.
+	Basis map[string]string
 
 	body   io.ReadCloser // nil once the answer has ended
 	in     *bufio.Reader
@@ -96,7 +99,7 @@ func (c *Client) AskRuns(ctx context.Context, question string, parameters url.Va
 		line, err = r.in.ReadSlice('\n')
 	}
 	if err == nil {
-		err = json.Unmarshal(line, &struct{ Fields, Labels *[]string }{&r.Fields, &r.Labels})
+		err = json.Unmarshal(line, &struct{ Fields, Labels, Basis any }{&r.Fields, &r.Labels, &r.Basis})
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: it has no rows: %w", ErrIncomplete, err)

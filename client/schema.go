@@ -17,6 +17,8 @@ type Schema struct {
 	HotFrom time.Time `json:"hot_from"`
 	// KeepRaw is set if points that go cold are kept beside their summaries.
 	KeepRaw bool `json:"keep_raw"`
+	// Unconfirmed is set if the router may not have heard of the newest fields and kinds, since it reaches too few nodes.
+	Unconfirmed bool `json:"unconfirmed"`
 }
 
 // Schema returns the cluster's fields and labels. Any token that may read can ask for it.

@@ -18,6 +18,7 @@ const (
 	dataLost      = "XX001" // data_corrupted
 	outOfRange    = "22003" // numeric_value_out_of_range
 	notText       = "22021" // character_not_in_repertoire
+	overtaken     = "40001" // serialization_failure
 	unavailable   = "HV000" // fdw_error
 	internalError = "XX000"
 )
@@ -53,6 +54,17 @@ func statusOf(err error) int {
 func spell(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05.999999Z07:00") }
 
 func spellNanos(t int64) string { return spell(time.Unix(0, t)) }
+
+// checkBasis fails if an answer does not fit together with the scan's earlier ones.
+func (s *scan) checkBasis(basis map[string]string) error {
+	for name, version := range basis {
+		if earlier, used := s.basis[name]; used && earlier != version {
+			return &failure{overtaken, fmt.Sprintf("the %s changed during the scan", name), "Run the query again."}
+		}
+		s.basis[name] = version
+	}
+	return nil
+}
 
 // warnOf passes on what an answer has said of itself so far.
 func (s *scan) warnOf(extent client.Extent) {

@@ -3,6 +3,7 @@ package reader
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/veltra-grid/wattshed/client"
@@ -27,6 +28,9 @@ func (s *scan) labels(chosen choice) error {
 	})
 	for q := range asked.queries(metersInURL) {
 		for page, err := range s.api.Labels(s.ctx, q) {
+			if err == nil {
+				err = s.checkBasis(map[string]string{"labels": strconv.FormatUint(page.Version, 10)})
+			}
 			if err != nil {
 				return err
 			}

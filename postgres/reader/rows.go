@@ -79,6 +79,9 @@ func (s *scan) endCalendar(q *client.Query) error {
 // each passes on an answer's runs, and what it says of itself. A loss ends it before any row that it may affect.
 func (s *scan) each(runs *client.Runs, use func(*client.Run) error) error {
 	defer runs.Close()
+	if err := s.checkBasis(runs.Basis); err != nil {
+		return err
+	}
 	for told := (client.Extent{}); ; {
 		more := runs.Next()
 		if loss := runs.Loss(); loss != nil {

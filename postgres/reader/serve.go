@@ -54,13 +54,15 @@ type scan struct {
 	out *wire
 	// hasStart is clear if the query asks for all the time that is left, so that expiry is no news.
 	hasStart bool
+	// basis joins those of its answers so far.
+	basis map[string]string
 }
 
 func answer(socket io.ReadWriteCloser, known *clusters) {
 	defer socket.Close()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	s := &scan{ctx: ctx, out: newWire(socket)}
+	s := &scan{ctx: ctx, out: newWire(socket), basis: map[string]string{}}
 	err := json.NewDecoder(socket).Decode(&s.request)
 	if err == nil {
 		go func() {

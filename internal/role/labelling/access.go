@@ -1,6 +1,7 @@
 package labelling
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -77,13 +78,16 @@ func (t Times) Has(meter string, at int64) bool {
 	return slices.ContainsFunc(t[meter], func(s point.Span) bool { return s.Contains(at) })
 }
 
-// OwnTime returns that of some meters, which must be in order.
-func OwnTime(caller Caller, access plan.Access, meters []string) (Times, error) {
+// OwnTime returns that of some meters, which must be in order. It fails unless all is by one version of the labels, which is the given
+// one unless that is 0.
+func OwnTime(caller Caller, access plan.Access, meters []string, version uint64) (Times, error) {
 	own := Times{}
 	for len(meters) > 0 {
 		listing, err := ListOwn(caller, access, point.Selector{Meters: meters}, len(meters))
 		if err != nil {
 			return nil, err
+		} else if version = cmp.Or(version, listing.Number); listing.Number != version {
+			return nil, errImported
 		}
 		for i, row := range listing.Rows {
 			span := point.Span{From: row.From, To: math.MaxInt64}
@@ -117,7 +121,7 @@ func ListOwnExchanges(caller Caller, access plan.Access, sel point.Selector, lim
 			return Listing{}, errImported
 		}
 		meters := metersOf(listing.Rows)
-		own, err := OwnTime(caller, access, meters)
+		own, err := OwnTime(caller, access, meters, 0)
 		if err != nil {
 			return Listing{}, err
 		}

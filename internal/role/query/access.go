@@ -174,7 +174,7 @@ func (a *Answer) mayShow(meter []byte, stays *roll, first, second int64) (bool, 
 	if !a.plan.Access.ByLabels() || isKnown(first) && isKnown(second) {
 		return true, nil
 	}
-	own, err := labelling.OwnTime(a.reader.agent, a.plan.Access, []string{string(meter)})
+	own, err := labelling.OwnTime(a.reader.agent, a.plan.Access, []string{string(meter)}, a.program.survey.labels.Number)
 	if err != nil {
 		return false, errLabelsUnread(err)
 	}

@@ -11,7 +11,7 @@ import (
 
 // breaks runs plan.Breaks. Answer.EndOf gives the end of a row's step.
 func (r *Reader) breaks(ctx context.Context, q plan.Plan, of plan.Breaks) (*Answer, error) {
-	s, err := r.energySurvey(of.Field, 0)
+	s, err := r.energySurvey(&q, of.Field, 0)
 	if err != nil {
 		return nil, err
 	}

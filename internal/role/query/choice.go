@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"iter"
 	"math/bits"
 	"slices"
@@ -26,8 +27,8 @@ func (r *Rows) Unheard() bool { return r.Times[0] == Never && r.Raw() }
 
 var errOlderFilter = rpc.Errorf(rpc.Unavailable, "this choice of meters or labels needs cluster format 5; ask again once every node is upgraded")
 
-// newSurvey completes the survey of a program by the plan's filter and the current labels. It returns nil if the answer needs none.
-func (r *Reader) newSurvey(q *plan.Plan, p program, deadline sched.Deadline) (*survey, error) {
+// newSurvey completes the survey of a program by the plan's filter and the answer's labels. It returns nil if the answer needs none.
+func (r *Reader) newSurvey(ctx context.Context, q *plan.Plan, p program, deadline sched.Deadline) (*survey, error) {
 	if p.survey == nil && len(q.Tests)+len(p.group.By) == 0 {
 		return nil, nil
 	}
@@ -39,17 +40,18 @@ func (r *Reader) newSurvey(q *plan.Plan, p program, deadline sched.Deadline) (*s
 	case q.Throughout:
 		s.moment = throughout
 	}
-	s.at = min(cmp.Or(s.labelsBefore, q.To)-1, r.now())
+	s.at = min(cmp.Or(s.labelsBefore, q.To)-1, r.nowOf(ctx))
 	namesLabels := q.TestsLabels() || len(p.group.By) > 0
 	census, _ := q.Reduce.(plan.Census)
 	usesFacts := (s.report == reportOfEnergy || census.Overdue) && view.Settings.ColdURL != ""
 	if namesLabels || usesFacts {
-		patience, mayDoWithout := pageTimeout, !namesLabels && view.LacksFacts()
-		if mayDoWithout {
-			patience = patienceWith(view, labels.Group)
-		}
-		current, err := r.currentLabels(namesLabels, min(patience, deadline.Left()))
-		if err != nil && (!mayDoWithout || !r.confirmsNoFacts(deadline)) {
+		current, err := instantOf(ctx).tablesOf(namesLabels, func() (labelling.Listing, error) {
+			if namesLabels {
+				return r.currentLabels(true, min(pageTimeout, deadline.Left()))
+			}
+			return r.currentFacts(deadline)
+		})
+		if err != nil {
 			return nil, err
 		}
 		if usesFacts {
@@ -128,26 +130,17 @@ func (r *Reader) currentLabels(names bool, timeout time.Duration) (labelling.Lis
 	return current, nil
 }
 
-func errLabelsUnread(cause error) error {
-	return rpc.Errorf(rpc.Unavailable, "the labels and exchanges cannot be read from replica group %d: %v", labels.Group, cause)
-}
-
-// LabelNames returns the names of the cluster's labels.
-func (r *Reader) LabelNames() ([]string, error) {
-	version, err := r.currentLabels(true, pageTimeout)
-	return version.Names, err
-}
-
-// now returns the live time. The view's stands still while control is down, and a router that has started since knows only from
-// the stores' pledges how long that has lasted.
-func (r *Reader) now() int64 {
-	view := r.agent.View()
-	clock := view.Clock
-	clock.Time = max(clock.Time, r.agent.Reckon())
-	if pledged := view.Horizon(); pledged > clock.Horizon {
-		return max(clock.Now(), pledged-int64(view.Settings.Reach()))
+// currentFacts is currentLabels for a survey that names no label. It does without the first group if there have never been any facts.
+func (r *Reader) currentFacts(deadline sched.Deadline) (labelling.Listing, error) {
+	view, patience := r.View(), pageTimeout
+	if view.LacksFacts() {
+		patience = patienceWith(view, labels.Group)
 	}
-	return clock.Now()
+	current, err := r.currentLabels(false, min(patience, deadline.Left()))
+	if err != nil && view.LacksFacts() && r.confirmsNoFacts(deadline) {
+		return labelling.Listing{}, nil
+	}
+	return current, err
 }
 
 // fitSurvey gives a request the survey of this attempt at the answer, and the time that it must read for that.

@@ -22,6 +22,7 @@ type program struct {
 
 // Run opens the answer to a plan, as far as the context's Access allows. An error with the code rpc.Invalid blames the plan.
 func (r *Reader) Run(ctx context.Context, p plan.Plan) (*Answer, error) {
+	ctx = WithInstant(ctx)
 	p, err := confine(ctx, p)
 	if err = cmp.Or(err, checkShape(&p, len(r.View().Settings.Fields))); err != nil {
 		return nil, err

@@ -37,8 +37,11 @@ const outskirtsWarning = "some readings around the range could not be read or se
 // edgesWarning takes the place of outskirtsWarning where the field is no total, and so is never estimated.
 const edgesWarning = "some readings around the range could not be read, so the rows may leave out time at either end; ask again later"
 
+const unconfirmedWarning = "this router cannot confirm that it knows the field's kind and the newest readings, so the answer is estimated; " +
+	"ask again later"
+
 func (r *Reader) energy(ctx context.Context, q plan.Plan, of plan.Energy) (*Answer, error) {
-	s, err := r.energySurvey(of.Field, of.Hold)
+	s, err := r.energySurvey(&q, of.Field, of.Hold)
 	if err != nil {
 		return nil, err
 	}
@@ -47,20 +50,26 @@ func (r *Reader) energy(ctx context.Context, q plan.Plan, of plan.Energy) (*Answ
 }
 
 // energySurvey returns the survey of a field's energy, with a hold that may be 0.
-func (r *Reader) energySurvey(field int, hold time.Duration) (*survey, error) {
-	view := r.View()
+func (r *Reader) energySurvey(q *plan.Plan, field int, hold time.Duration) (*survey, error) {
+	view, unconfirmed := r.confirm(q.Scan, cmp.Or(q.Timeout, DefaultTimeout)/2)
 	settings := &view.Settings
 	if field >= len(settings.Fields) {
 		return nil, errOldView
 	}
 	name := settings.Fields[field]
-	s := &survey{report: reportOfEnergy, since: view.Horizon()}
+	s := &survey{report: reportOfEnergy, since: math.MaxInt64, errand: errand{horizon: view.Horizon(), confirmed: unconfirmed == nil}}
+	if !s.confirmed {
+		s.horizon = roundDown(s.horizon, int64(settings.ColdBucket))
+		s.since = s.horizon
+	}
 	s.older = view.Format < cluster.FormatSteps
 	s.terms = energy.Terms{
 		Kind: settings.FieldKinds[name], First: cmp.Or(settings.FirstKinds[name], settings.FieldKinds[name]),
 		Hold: cmp.Or(hold, max(DefaultHold, settings.ColdBucket)), Bucket: settings.ColdBucket, OwnHolds: hold == 0,
 	}
 	switch {
+	case s.terms.Kind.Quantity == 0 && !s.confirmed:
+		return nil, unconfirmed
 	case s.terms.Kind.Quantity == 0:
 		return nil, rpc.Errorf(rpc.Invalid, "the field %[1]s has no kind, so its energy is not defined; declare one with "+
 			"`wattshed settings --field-kind %[1]s=power`, or power_end, energy, energy_end, register, net or counter", name)
@@ -87,11 +96,11 @@ func (r *Reader) openEnergy(ctx context.Context, q plan.Plan, field int, groupin
 
 // CutsSteps reports whether a range has only a part of its first or last step, whose mean load is then lower in proportion.
 func CutsSteps(g plan.Group, from, to int64) bool {
-	if g.Step <= 0 && g.Period == 0 {
+	if g.Step <= 0 && g.Period == 0 || max(0, from) >= to {
 		return false
 	}
 	first, _ := StepAt(g, max(0, from))
-	_, last := StepAt(g, max(1, to)-1)
+	_, last := StepAt(g, to-1)
 	return first < from || last > to
 }
 
@@ -164,7 +173,10 @@ func (a *Answer) gatherEnergy(s *survey) {
 		a.Figures = new(Figures)
 	}
 	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s.span, &a.steps, energyCellBytes), roll: &roll{survey: s}}}
-	b.all.Estimated, a.Figures.LacksOutskirts = s.unlisted, s.unlisted
+	b.all.Estimated, a.Figures.LacksOutskirts = s.unlisted || !s.confirmed, s.unlisted
+	if !s.confirmed {
+		a.Warn(unconfirmedWarning)
+	}
 	b.grant = func() error { return a.gatherer.grant() }
 	b.integrator = energy.NewIntegrator(s.terms, &b.ledger)
 	a.gatherer = &gatherer{

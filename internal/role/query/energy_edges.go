@@ -70,9 +70,18 @@ func (a *Answer) fitEnergy(req *request) {
 	_, near := around(s.span, 0, after)
 	from, far := around(s.span, max(before, s.margins[earlierSide]), s.margins[laterSide])
 	req.sel.From, req.sel.To = max(roundDown(from, a.grain), a.edges.retained), max(roundUp(near, a.grain), min(roundUp(far, a.grain), s.since))
+	req.sel.To = s.endOfSearch(req.sel.To)
 	a.mayBeCold = req.sel.From < a.edges.cold
 	req.readHours(a.edges, a.grain)
 	s.read = point.Span{From: req.sel.From, To: req.sel.To}
+}
+
+// endOfSearch returns how far to read for the readings up to a time.
+func (s *survey) endOfSearch(to int64) int64 {
+	if to >= s.horizon {
+		return max(to, s.since)
+	}
+	return to
 }
 
 // reach returns how far before and after its span a report of energy must read every meter.
@@ -136,7 +145,7 @@ func (b *energyBooks) complete(side int) error {
 	}
 	read := point.Span{From: a.sel.From, To: a.sel.To}
 	for length := firstOutskirts; ; length = min(length, math.MaxInt64/outskirtsGrowth) * outskirtsGrowth {
-		next := point.Span{From: read.To, To: min(roundUp(read.To+min(length, b.survey.since-read.To), grain), b.survey.since)}
+		next := point.Span{From: read.To, To: b.survey.endOfSearch(min(roundUp(read.To+min(length, b.survey.since-read.To), grain), b.survey.since))}
 		if side == earlierSide {
 			next = point.Span{From: max(roundDown(max(0, read.From-length), grain), a.edges.retained), To: read.From}
 			if hot := roundUp(max(0, a.edges.cold), grain); hot < next.To {
@@ -196,7 +205,7 @@ func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeou
 	for _, c := range accounts {
 		q.Meters = append(q.Meters, string(c.meter))
 	}
-	s := &survey{report: reportOfEnergy, metering: metering{terms: b.survey.terms}, errand: errand{named: q.Meters}}
+	s := &survey{report: reportOfEnergy, metering: metering{terms: b.survey.terms}, errand: errand{named: q.Meters, confirmed: b.survey.confirmed}}
 	s.outskirts = func(meter []byte, rest *energy.Remainder) {
 		if i, asked := slices.BinarySearch(q.Meters, string(meter)); asked {
 			accounts[i].rest.Merge(rest)

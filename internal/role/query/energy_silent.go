@@ -10,7 +10,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
@@ -26,11 +25,11 @@ const mostSilent = 2 * mostWaiting
 // nameSilentMeters has a report of energy treat as named the chosen meters that may have risen across its range. If they cannot
 // all be found out, the answer is an estimate.
 func (r *Reader) nameSilentMeters(ctx context.Context, q plan.Plan, s *survey) {
-	if q.From >= q.To || q.To >= s.since-max(int64(s.terms.Hold), s.margins[laterSide]) || q.NoMeters {
+	if max(0, q.From) >= q.To || q.To >= s.horizon-max(int64(s.terms.Hold), s.margins[laterSide]) || q.NoMeters {
 		return
 	}
 	q.Wanted, q.Memory, q.Timeout = 0, 0, min(pageTimeout, cmp.Or(q.Timeout, DefaultTimeout))
-	listing := &survey{choice: choice{moment: upToEnd}, since: max(0, q.From), errand: errand{labelsBefore: q.To}}
+	listing := &survey{choice: choice{moment: upToEnd}, since: max(0, q.From), errand: errand{labelsBefore: q.To, horizon: s.horizon, confirmed: s.confirmed}}
 	// The report finds a meter by any reading in its reach.
 	from, to := around(point.Span{From: q.From, To: q.To}, int64(s.terms.Hold), int64(s.terms.Hold))
 	bucket := int64(s.terms.Bucket)
@@ -44,8 +43,6 @@ func (r *Reader) nameSilentMeters(ctx context.Context, q plan.Plan, s *survey) {
 	}
 	s.unlisted = !whole
 }
-
-var errLabelsChanged = rpc.Errorf(rpc.Unavailable, "the labels were imported anew during the query; ask again")
 
 // labelSilent gives the silent meters that wait the stays of their labels, since no store has sent those.
 func (b *energyBooks) labelSilent() error {
@@ -105,7 +102,7 @@ func (r *Reader) reporting(ctx context.Context, q plan.Plan, s *survey, within p
 	// Most have sent the field not long before their last row, so time is read backwards, in ever longer stretches.
 	bucket := int64(r.View().Settings.ColdBucket)
 	for length, to := 2*hour, within.To; whole && len(lacking) > 0 && to > within.From; length = min(length, math.MaxInt64/outskirtsGrowth) * outskirtsGrowth {
-		from, known := max(within.From, roundDown(max(0, to-length), bucket)), len(meters)
+		from, known := max(within.From, roundDown(max(0, min(to, s.horizon)-length), bucket)), len(meters)
 		for some := range slices.Chunk(lacking, mostWaiting) {
 			sums := plan.Plan{Scan: plan.Scan{Meters: some, From: from, To: to, Skip: q.Skip}, Terms: plan.Terms{Memory: q.Memory, Timeout: max(1, deadline.Left())}}
 			whole = whole && r.eachRow(ctx, sums, program{op: opSumByMeter, survey: s}, func(sum *Rows) bool {

@@ -143,7 +143,7 @@ func (a *Answer) ownChanges(changes []*trail.Change) ([]*trail.Change, error) {
 	for _, c := range changes {
 		meters = append(meters, c.Meter)
 	}
-	own, err := labelling.OwnTime(a.reader.agent, a.plan.Access, slices.Compact(meters))
+	own, err := labelling.OwnTime(a.reader.agent, a.plan.Access, slices.Compact(meters), 0)
 	if err != nil {
 		return nil, errLabelsUnread(err)
 	}

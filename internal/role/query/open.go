@@ -87,7 +87,7 @@ func (r *Reader) open(ctx context.Context, q plan.Plan, p program) (*Answer, err
 	known, deadline := edgesFor(&q, view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
 	grain := coldGrain(p.op, &view.Settings)
 	var err error
-	if p.survey, err = r.newSurvey(&q, p, deadline); err != nil {
+	if p.survey, err = r.newSurvey(ctx, &q, p, deadline); err != nil {
 		return nil, err
 	}
 	summary, _ := q.Reduce.(plan.Summary)
@@ -189,7 +189,7 @@ func (a *Answer) start(req request, q plan.Plan) ([]*stream, error) {
 		a.began = a.reader.View()
 		return nil, nil
 	}
-	view, err := a.reader.agent.Covering(req.sel, min(coveringTimeout, a.deadline.Left()))
+	view, err := a.covering(req.sel)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
 	}
@@ -211,6 +211,14 @@ func (a *Answer) start(req request, q plan.Plan) ([]*stream, error) {
 		return nil, err
 	}
 	return a.firstPages(req, groups)
+}
+
+// covering returns a view that has all the partitions of the answer's selector.
+func (a *Answer) covering(sel point.Selector) (*cluster.View, error) {
+	if s := a.program.survey; s != nil && s.confirmed {
+		return a.reader.View(), nil
+	}
+	return a.reader.agent.Covering(sel, min(coveringTimeout, a.deadline.Left()))
 }
 
 // withoutLulled returns the groups that may have posted something in a span. The others send no page to say what they have made cold,

@@ -26,7 +26,7 @@ type survey struct {
 	report report
 	// byMeter keeps a report's meters apart.
 	byMeter bool
-	// since is, in a census, the time since which a silent meter has had no point. For energy, it is a time from which there are no readings yet.
+	// since is, in a census, the time since which a silent meter has had no point. For energy, no reading is sought from then on.
 	since int64
 	// facts are of the same moment as the labels, in a report of energy or a census of overdue meters.
 	facts factSources
@@ -95,6 +95,10 @@ type holdings struct {
 
 // errand is what only the router knows of a report of energy, and of the reads that serve one. It is not sent.
 type errand struct {
+	// horizon is a time from which there are hardly any readings, so that a search which gets there goes on to the end of time. That
+	// needs the view to be confirmed for all of the meters' time. Without that, the answer is an estimate.
+	horizon   int64
+	confirmed bool
 	// margins are how far before and after its span the report reads every meter.
 	margins [2]int64
 	// named has, in order, the meters that a register's report looks for though they have no reading near its range. The router joins

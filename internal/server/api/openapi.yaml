@@ -237,6 +237,7 @@ paths:
                   cold_bucket: {type: integer, description: In nanoseconds}
                   hot_from: {type: string, format: date-time, description: Where the hot retention begins. It is left out if there is no cold tier}
                   keep_raw: {type: boolean}
+                  unconfirmed: {type: boolean, description: The router reaches too few nodes to tell whether it has the newest fields and kinds}
         default: *error
   /v1/labels:
     get:

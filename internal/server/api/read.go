@@ -42,7 +42,12 @@ func ReadRoutes(reader *query.Reader) []Route {
 		"/v1/energy": askEnergy(false), "/v1/total": askEnergy(true), "/v1/breaks": askBreaks, "/v1/voltage": askVoltage,
 	} {
 		routes = append(routes, forms.routes(path, writeReadError, func(w http.ResponseWriter, r *http.Request) {
-			form := newReadForm(r, reader.View().Settings.Fields)
+			fields, err := reader.FieldsFor(r.Context(), r.Form["field"])
+			if err != nil {
+				writeReadError(w, err)
+				return
+			}
+			form := newReadForm(r, fields)
 			form.printers, form.hotFrom = printers, reader.HotFrom()
 			answer, err := form.open(reader, ask)
 			if err != nil {

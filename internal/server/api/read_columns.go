@@ -53,9 +53,12 @@ func (f *readForm) checkColumns(p *plan.Plan) {
 func (c *columnsFormat) begin(dst []byte, header http.Header) []byte {
 	header.Set("Content-Type", "application/vnd.wattshed.columns")
 	answer := c.ending.answer
-	names := map[string][]string{"fields": answer.Fields, "labels": append([]string{}, answer.By...)}
+	names := map[string]any{"fields": answer.Fields, "labels": append([]string{}, answer.By...)}
 	if answer.Figures != nil {
 		names["fields"] = (&plan.Table{Columns: answer.Figures.Columns}).Names()
+	}
+	if basis := answer.Basis(); len(basis) > 0 {
+		names["basis"] = basis
 	}
 	return c.appendNews(append(appendJSON(append(dst, columnsMagic...), names), '\n'))
 }

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"time"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
@@ -41,14 +40,15 @@ type scrape struct {
 }
 
 func (p *promAPI) federate(w http.ResponseWriter, r *http.Request, f *readForm) error {
-	request := promql.Request{End: f.promTime("time", time.Now()), Lookback: f.promLookback()}
+	at, warnings := p.timeOf(f)
+	request := promql.Request{End: at, Lookback: f.promLookback()}
 	if n := len(f.values["match[]"]); n == 0 || n > promql.MaxSelectors {
 		f.fail(fmt.Sprintf("give match[] from 1 to %d times, with a selector or with a name, = and an expression", promql.MaxSelectors))
 	}
 	if f.err != nil {
 		return f.err
 	}
-	s := scrape{families: map[string]*dto.MetricFamily{}, seen: map[string]float64{}}
+	s := scrape{families: map[string]*dto.MetricFamily{}, seen: map[string]float64{}, warnings: warnings}
 	for _, text := range f.values["match[]"] {
 		name, refusal := "", error(nil)
 		if request.Expr = text; namedExpression.MatchString(text) {

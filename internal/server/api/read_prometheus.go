@@ -66,7 +66,7 @@ func (p *promAPI) routeAt(path string, handle promHandler) []Route {
 	return p.forms.routes(path, writePromError, func(w http.ResponseWriter, r *http.Request) {
 		form := formOf(r)
 		var cancel context.CancelFunc
-		form.ctx, cancel = context.WithTimeout(form.ctx, form.promDuration("timeout", promql.Timeout))
+		form.ctx, cancel = context.WithTimeout(query.WithInstant(form.ctx), form.promDuration("timeout", promql.Timeout))
 		defer cancel()
 		if err := handle(w, r, form); err != nil {
 			writePromError(w, err)
@@ -134,7 +134,19 @@ func (f *readForm) promDuration(name string, fallback time.Duration) time.Durati
 }
 
 func (p *promAPI) instant(w http.ResponseWriter, _ *http.Request, f *readForm) error {
-	return p.evaluate(w, f, promql.Request{End: f.promTime("time", time.Now())})
+	at, warnings := p.timeOf(f)
+	return p.evaluate(w, f, promql.Request{End: at}, warnings...)
+}
+
+const clockWarning = "this router's clock and the cluster's disagree, and the present is taken from the cluster's; see `wattshed status`"
+
+// timeOf returns the time of an instant query, which is the present by default.
+func (p *promAPI) timeOf(f *readForm) (_ time.Time, warnings []string) {
+	present, agreed := p.reader.Present(f.ctx)
+	if !agreed && f.text("time") == "" {
+		warnings = []string{clockWarning}
+	}
+	return f.promTime("time", present), warnings
 }
 
 func (p *promAPI) overRange(w http.ResponseWriter, _ *http.Request, f *readForm) error {
@@ -147,13 +159,16 @@ func (p *promAPI) overRange(w http.ResponseWriter, _ *http.Request, f *readForm)
 	return p.evaluate(w, f, r)
 }
 
-func (p *promAPI) evaluate(w http.ResponseWriter, f *readForm, r promql.Request) error {
+func (p *promAPI) evaluate(w http.ResponseWriter, f *readForm, r promql.Request, warnings ...string) error {
 	limit := f.promLimit(math.MaxInt)
 	r.Expr, r.Lookback = f.text("query"), f.promLookback()
 	if f.err != nil {
 		return f.err
 	}
-	return p.engine.Evaluate(f.ctx, r, func(result parser.Value, notes promql.Notes) { sendPromResult(f.ctx, w, result, notes, limit) })
+	return p.engine.Evaluate(f.ctx, r, func(result parser.Value, notes promql.Notes) {
+		notes.Warnings = slices.Concat(warnings, notes.Warnings)
+		sendPromResult(f.ctx, w, result, notes, limit)
+	})
 }
 
 // promLookback reads lookback_delta. As in Prometheus, 0 stands for the default.

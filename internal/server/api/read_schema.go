@@ -16,23 +16,26 @@ type schema struct {
 	ColdBucket time.Duration     `json:"cold_bucket"`
 	HotFrom    time.Time         `json:"hot_from,omitzero"`
 	KeepRaw    bool              `json:"keep_raw"`
+	// Unconfirmed is set if the router may not have heard of the newest fields and kinds.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 func schemaRoute(reader *query.Reader) Route {
-	return Route{"GET /v1/schema", auth.Read, answerJSON(http.StatusOK, func(*http.Request) (any, error) {
-		view, err := formed(reader.View())
-		if err != nil {
+	return Route{"GET /v1/schema", auth.Read, answerJSON(http.StatusOK, func(r *http.Request) (any, error) {
+		if _, err := formed(reader.View()); err != nil {
 			return nil, err
 		}
+		view, unconfirmed := reader.ConfirmedView(r.Context())
 		settings := &view.Settings
 		s := schema{Fields: settings.Fields, Kinds: map[string]string{}, Labels: []string{}, ColdBucket: settings.ColdBucket, KeepRaw: settings.KeepRaw}
+		s.Unconfirmed = unconfirmed != nil
 		for name, kind := range settings.FieldKinds {
 			s.Kinds[name] = kind.String()
 		}
 		if settings.ColdURL == "" {
 			return s, nil
 		}
-		names, err := reader.LabelNames()
+		names, err := reader.LabelNames(r.Context())
 		s.Labels, s.HotFrom = append(s.Labels, names...), time.Unix(0, reader.HotFrom()).UTC()
 		return s, err
 	})}

@@ -124,7 +124,7 @@ func (e *Engine) checkExpr(ctx context.Context, r *Request) (warnings []string, 
 	r.parsed = &expr
 	expected, made := namesIn(expr)
 	r.naming, warnings, err = e.name(ctx, expected, made...)
-	return warnings, err
+	return append(warnings, e.confirmMetrics(ctx, parser.ExtractSelectors(expr))...), err
 }
 
 // parse returns a tree of the request's expression that the caller may change.

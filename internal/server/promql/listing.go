@@ -50,7 +50,7 @@ func (e *Engine) choices(ctx context.Context, l Listing, more ...string) (choice
 	if err != nil {
 		return nil, n, err
 	}
-	l.notes().join(Notes{Warnings: warnings})
+	l.notes().join(Notes{Warnings: append(warnings, e.confirmMetrics(ctx, sets)...)})
 	for _, matchers := range sets {
 		choices = append(choices, e.choose(n, matchers))
 	}
@@ -78,8 +78,8 @@ func (e *Engine) Fields(ctx context.Context, l Listing) ([]string, error) {
 }
 
 // Labels returns the names that a query may use, in order. It reads no data.
-func (e *Engine) Labels(_ context.Context, l Listing) ([]string, error) {
-	names, err := e.reader.LabelNames()
+func (e *Engine) Labels(ctx context.Context, l Listing) ([]string, error) {
+	names, err := e.reader.LabelNames(ctx)
 	names = slices.DeleteFunc(slices.Clone(names), isReserved)
 	return sortedSet(append(names, model.MetricNameLabel, MeterLabel, cmp.Or(e.reader.View().Settings.MeterTag, MeterLabel)), l.Limit), err
 }

@@ -42,7 +42,7 @@ func (e *Engine) name(ctx context.Context, expected []string, made ...string) (n
 	if len(names) == 0 {
 		return n, nil, nil
 	}
-	known, err := e.reader.LabelNames()
+	known, err := e.reader.LabelNames(ctx)
 	if err != nil {
 		return n, nil, err
 	}
