@@ -76,6 +76,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, errors.New("a node needs the addresses of the control members")
 	}
 	cfg.Identity.Format = cluster.NewestFormat
+	cfg.Endpoint.Identify(cfg.Identity.Name, func() uint64 { return 0 })
 	agent, err := member.Start(member.Config{
 		Identity: cfg.Identity, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Control: cfg.Control,
 		Fatal: cfg.Fatal, Scheduler: admit.NewScheduler(cfg.Runtime, cfg.Machine),
@@ -112,6 +113,7 @@ func (n *Node) startReplicas() (err error) {
 	if err != nil {
 		return err
 	}
+	cfg.Endpoint.Identify(cfg.Identity.Name, n.Host.Disk)
 	if cfg.AwaitCallers != nil {
 		n.Host.Hidden.Store(true)
 		cfg.Runtime.Go(func() {

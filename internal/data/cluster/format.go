@@ -62,6 +62,9 @@ const (
 	FormatLoad Format = 5
 )
 
+// FormatNamedCalls has calls that name their node and its disk.
+const FormatNamedCalls Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

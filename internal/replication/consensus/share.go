@@ -36,10 +36,14 @@ func (f *Files) HeldByMajority(names []string) bool {
 			holders[i].Store(true)
 			continue
 		}
+		voter, known := r.host.calleeOfReplica(r.Group, id)
+		if !known {
+			continue
+		}
 		open.Add(1)
-		addr, request := r.host.addressOf(r.Group, id), holdingRequest{f.caller(), names}
+		request := holdingRequest{f.caller(), names}
 		r.host.Runtime.Go(func() {
-			if holds, err := rpc.CallJSON[bool](r.host.Endpoint, addr, rpc.KindHolding, borrowTimeout, request); err == nil && holds {
+			if holds, err := rpc.AskJSON[bool](r.host.Endpoint, voter, rpc.KindHolding, borrowTimeout, request); err == nil && holds {
 				holders[i].Store(true)
 			}
 			open.Add(-1)

@@ -28,7 +28,8 @@ type surplusAnswer struct {
 // It fails if the node does not answer.
 func (r *Replica) LacksNothingOf(node *cluster.Node, leadership uint64) (bool, error) {
 	h, question := r.host, surplusQuestion{r.Group, leadership}
-	a, err := rpc.CallJSON[surplusAnswer](h.Endpoint, h.addressOfNode(node), rpc.KindSurplus, quarantine.AccountTimeout, question)
+	// A disk that has taken a new identity still answers for the copies that it has set aside.
+	a, err := rpc.AskJSON[surplusAnswer](h.Endpoint, h.calleeOf(node).OnAnyDisk(), rpc.KindSurplus, quarantine.AccountTimeout, question)
 	return a.None && a.Revision <= h.group(r.Group).Revision, err
 }
 

@@ -212,28 +212,28 @@ func (a *Agent) install(view *cluster.View) {
 // Pull brings the view up to that of another node.
 func (a *Agent) Pull(addr string, timeout time.Duration) error { return a.poll(addr, 0, timeout) }
 
-// Consult is Pull, and also reports whether that node is Following.
-func (a *Agent) Consult(addr string, timeout time.Duration) (firstHand bool, _ error) {
+// Consult is Pull from one certain node, on any disk. It also reports whether that node is Following.
+func (a *Agent) Consult(node rpc.Callee, timeout time.Duration) (firstHand bool, _ error) {
 	view := a.View()
-	d, err := a.askView(view, addr, 0, timeout)
+	d, err := a.askView(view, node.OnAnyDisk(), 0, timeout)
 	if err != nil {
 		return false, err
 	}
-	return d.Following, a.takeView(view, addr, d, 0, timeout)
+	return d.Following, a.takeView(view, node.Addr, d, 0, timeout)
 }
 
 func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	view := a.View()
-	d, err := a.askView(view, addr, wait, timeout)
+	d, err := a.askView(view, rpc.Callee{Addr: addr}, wait, timeout)
 	if err != nil {
 		return err
 	}
 	return a.takeView(view, addr, d, wait, timeout)
 }
 
-func (a *Agent) askView(view *cluster.View, addr string, wait, timeout time.Duration) (Delivery, error) {
-	request := viewRequest{view.Position(), view.Clock.Horizon, wait, a.introduce(view, addr)}
-	return rpc.CallJSON[Delivery](a.Endpoint, addr, rpc.KindView, timeout, request)
+func (a *Agent) askView(view *cluster.View, node rpc.Callee, wait, timeout time.Duration) (Delivery, error) {
+	request := viewRequest{view.Position(), view.Clock.Horizon, wait, a.introduce(view, node.Addr)}
+	return rpc.AskJSON[Delivery](a.Endpoint, node, rpc.KindView, timeout, request)
 }
 
 func (a *Agent) takeView(view *cluster.View, addr string, d Delivery, wait, timeout time.Duration) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -28,7 +29,7 @@ func (a *Agent) refuseOlderPeers(view *cluster.View) error {
 		}
 	}
 	return sched.Parallel(a.Runtime, len(peers), len(peers), func(i int) error {
-		if d, err := a.askView(view, peers[i], 0, pollSlack); err == nil && d.fromOlderCluster() {
+		if d, err := a.askView(view, rpc.Callee{Addr: peers[i]}, 0, pollSlack); err == nil && d.fromOlderCluster() {
 			return errOlderCluster(peers[i])
 		}
 		return nil

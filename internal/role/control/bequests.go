@@ -35,7 +35,7 @@ func (l *leader) askForBequests(visit func(node string, left []cluster.Bequest))
 		if !n.MayKnowMore() || !l.hears(n.Name) {
 			continue
 		}
-		if left, err := rpc.CallJSON[[]cluster.Bequest](l.agent.Endpoint, n.Addr, rpc.KindBequests, bequestTimeout, view.Incarnation); err == nil {
+		if left, err := rpc.AskJSON[[]cluster.Bequest](l.agent.Endpoint, view.Callee(&n), rpc.KindBequests, bequestTimeout, view.Incarnation); err == nil {
 			visit(n.Name, left)
 		}
 	}

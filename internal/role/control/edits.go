@@ -130,11 +130,12 @@ func (e editor) purgeLoop() {
 			continue
 		}
 		e.shelve() // It runs here since a round commits the records as they were when it began.
-		round := editlog.NewRound(e.view(), e.coldBelow())
+		view := e.view()
+		round := editlog.NewRound(view, e.coldBelow())
 		answers := make([]*cluster.PurgeReport, len(round.Stores))
 		_ = sched.Parallel(e.rt, len(answers), gatherWidth, func(i int) error {
 			// A store that gives no answer keeps all these deletes purging.
-			answers[i], _ = rpc.CallJSON[*cluster.PurgeReport](e.agent.Endpoint, round.Stores[i].Addr, rpc.KindPurged, timeout, round.Asked)
+			answers[i], _ = rpc.AskJSON[*cluster.PurgeReport](e.agent.Endpoint, view.Callee(round.Stores[i]), rpc.KindPurged, timeout, round.Asked)
 			return nil
 		})
 		changes, found := round.Conclude(answers)

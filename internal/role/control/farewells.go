@@ -78,7 +78,7 @@ func (l *leader) savedByAll(view *cluster.View, revision uint64) bool {
 		return false
 	}
 	return sched.Parallel(l.rt, len(nodes), gatherWidth, func(i int) error {
-		saved, err := rpc.CallJSON[uint64](l.agent.Endpoint, nodes[i].Addr, rpc.KindSavedView, gatherTimeout, none{})
+		saved, err := rpc.AskJSON[uint64](l.agent.Endpoint, view.Callee(&nodes[i]), rpc.KindSavedView, gatherTimeout, none{})
 		if err == nil && saved < revision {
 			return errMoveUnknown
 		}

@@ -243,8 +243,9 @@ func (s *Service) gatherViews(founders []founder) (missing []string, witnessed b
 	}
 	failed, firstHand := make([]bool, len(view.Nodes)), make([]bool, len(view.Nodes))
 	_ = sched.Parallel(s.rt, len(view.Nodes), gatherWidth, func(i int) (err error) {
-		n := &view.Nodes[i]
-		firstHand[i], err = s.agent.Consult(cmp.Or(moved[n.Name], n.Addr), gatherTimeout)
+		n := view.Nodes[i]
+		n.Addr = cmp.Or(moved[n.Name], n.Addr)
+		firstHand[i], err = s.agent.Consult(view.Callee(&n), gatherTimeout)
 		failed[i] = err != nil && rpc.CodeOf(err) != rpc.Denied // a router's view is not believed
 		return nil
 	})

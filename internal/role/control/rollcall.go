@@ -51,7 +51,7 @@ func (s *Service) callRoll(view *cluster.View, call cluster.RollCall) (working [
 	// A store that does not answer at all must not use up the time of a whole roll call.
 	failures := make([]error, len(callers))
 	_ = sched.Parallel(s.rt, len(callers), gatherWidth, func(i int) error {
-		failures[i] = s.agent.Pull(callers[i].Addr, gatherTimeout)
+		_, failures[i] = s.agent.Consult(view.Callee(&callers[i]), gatherTimeout)
 		return nil
 	})
 	err = errors.New("no store answers")

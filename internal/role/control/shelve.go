@@ -30,7 +30,8 @@ func (e editor) storeVolume(volume shelf.Volume) bool {
 	name, wanted := volume.Name(), e.view().Settings.Replicas/2+1
 	stores := shelving.Stores(e.agent)
 	for _, store := range stores[:min(len(stores), mostStoresAsked)] {
-		if stored, err := rpc.CallJSON[cluster.VolumeName](e.agent.Endpoint, store.Addr, rpc.KindShelve, shelveTimeout, volume); err == nil && stored == name {
+		stored, err := rpc.AskJSON[cluster.VolumeName](e.agent.Endpoint, e.view().Callee(&store), rpc.KindShelve, shelveTimeout, volume)
+		if err == nil && stored == name {
 			wanted--
 		}
 		if wanted == 0 {

@@ -120,6 +120,7 @@ func yieldGapFor(view *cluster.View, callers []string) (gap time.Duration, misse
 	balance := map[cluster.Role]int{} // the nodes that are missed, less those that are heard
 	for _, n := range view.Nodes {
 		_, calls := slices.BinarySearch(callers, n.Addr)
+		calls = calls && !view.LostItsAddress(&n)
 		if n.Down && calls {
 			missed = append(missed, n.Name)
 		}

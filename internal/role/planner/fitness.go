@@ -98,6 +98,17 @@ func (b *blame) note(now time.Duration, router string) {
 	}
 }
 
+// blameOf returns what routers hold against a node, and forgets what is old or is about one that is down.
+func (p *Planner) blameOf(view *cluster.View, node *cluster.Node) *blame {
+	if view.LostItsAddress(node) {
+		return new(blame)
+	}
+	if p.now-peek(p.blamed, node.Addr).last > blameFor || node.Down {
+		delete(p.blamed, node.Addr)
+	}
+	return peek(p.blamed, node.Addr)
+}
+
 // watchFitness finds the stores that have a handicap, or have given way.
 func (p *Planner) watchFitness(view *cluster.View) {
 	p.excuseHeldUpStores(view)
@@ -106,10 +117,8 @@ func (p *Planner) watchFitness(view *cluster.View) {
 	routers := len(slices.DeleteFunc(view.Routers(), func(n *cluster.Node) bool { return n.Down }))
 	for i := range view.Nodes {
 		node := &view.Nodes[i]
-		if p.now-peek(p.blamed, node.Addr).last > blameFor || node.Down {
-			delete(p.blamed, node.Addr)
-		}
-		s, blamed := p.nodes[node.Name], peek(p.blamed, node.Addr)
+		s, kept := p.nodes[node.Name], p.blameOf(view, node)
+		blamed := kept
 		byMost := 2*len(blamed.unanswered) > routers
 		if !byMost && !slices.ContainsFunc(slices.Collect(maps.Keys(blamed.unanswered)), sound) {
 			blamed = new(blame) // only routers that are themselves at fault call it silent
@@ -117,7 +126,7 @@ func (p *Planner) watchFitness(view *cluster.View) {
 		// A store that is full, or has stood still, answers late. Among many routers that always passes for silence with some.
 		// One that they cannot reach does not stay full, and the groups of one that has stopped choose for themselves.
 		if p.now-s.pressed.last > heardWithin || s.behindAt != 0 && p.now-s.behindAt <= blameFor {
-			peek(p.blamed, node.Addr).strikes = 0
+			kept.strikes = 0
 		}
 		// A call to the cold store that was made during a cut may hang for a good while after it.
 		lacksBucket := bucketWorks && !node.Down && s.coldless.lasted(bucketPatience) && !p.lately(s.returned)

@@ -26,7 +26,7 @@ func (e *Endpoint) EndCarried(id uint64, peer string, body []byte, err error) {
 // the code and the detail of the error, and must not block.
 func (r *Request) Unpack(from string, kind Kind, body []byte, reply func(Code, []byte)) {
 	header := r.header
-	header.Kind, header.Role = kind, Question
+	header.Kind, header.Role, header.Named = kind, Question, false
 	r.endpoint.deliver(&Request{From: from, Body: JoinBody(header, [][]byte{body}), header: header, carrier: r.From, reply: reply})
 }
 

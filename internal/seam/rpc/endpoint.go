@@ -19,6 +19,7 @@ type Endpoint struct {
 	beat       *Beat
 	handlers   [1 << 8]atomic.Pointer[func(*Request)]
 	cluster    atomic.Uint64
+	identity   atomic.Pointer[identity]
 	called     atomic.Uint64
 	checkOrder func(*Request, string) error
 	times      [1 << 8]*CallTimes
@@ -40,6 +41,7 @@ type call struct {
 	peer     string
 	kind     Kind
 	carried  bool
+	named    bool
 	answered sched.Signal
 	body     []byte
 	err      error
@@ -169,8 +171,20 @@ type Review func(waited time.Duration) time.Duration
 
 // CallWhile is Call with a review, which may be nil. A call that is withdrawn fails as Unavailable, like one that times out.
 func (e *Endpoint) CallWhile(addr string, kind Kind, timeout time.Duration, review Review, body ...[]byte) ([]byte, error) {
-	return e.call(&call{peer: addr, kind: kind}, timeout, review, func(id uint64) {
-		if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
+	if rules[kind].proof {
+		panic("a call that proves something must name its node")
+	}
+	return e.ask(Callee{Addr: addr}, kind, timeout, review, body)
+}
+
+func (e *Endpoint) ask(to Callee, kind Kind, timeout time.Duration, review Review, body [][]byte) ([]byte, error) {
+	named := to.Name != ""
+	return e.call(&call{peer: to.Addr, kind: kind, named: named}, timeout, review, func(id uint64) {
+		parts := body
+		if named {
+			parts = slices.Insert(parts, 0, to.encode())
+		}
+		if err := e.send(to.Addr, Header{Kind: kind, Role: Question, Named: named, Call: id}, parts); err != nil {
 			e.finish(id, nil, nil, &Error{Code: CodeOf(err), Detail: err.Error(), noListener: errors.Is(err, syscall.ECONNREFUSED)})
 		}
 	})
@@ -235,7 +249,8 @@ func (e *Endpoint) finish(id uint64, answerer *Sender, body []byte, err error) {
 	if c := e.pending[id]; c != nil {
 		delete(e.pending, id)
 		c.body, c.err = body, err
-		if !answerer.Has(rules[c.kind].answerers) {
+		// Whoever refuses a named call is not its callee, whose roles are thus unknown.
+		if refused := c.named && CodeOf(err) == Unavailable; !refused && !answerer.Has(rules[c.kind].answerers) {
 			c.body, c.err = nil, Errorf(Denied, "the roles in the certificate of %s do not allow it to answer this request", answerer.Host)
 		}
 		c.answered.Notify()
@@ -272,7 +287,9 @@ func (e *Endpoint) deliver(request *Request) {
 	if e.times[kind] != nil {
 		request.arrived = e.rt.Elapsed()
 	}
-	if err := e.refusal(request.header); err != nil {
+	if err := e.checkCallee(request); err != nil {
+		request.Reply(nil, err)
+	} else if err := e.refusal(request.header); err != nil {
 		request.Reply(nil, err)
 	} else if handler := e.handlers[kind].Load(); handler != nil {
 		if kind.seeksLeader() && request.From != e.Addr() {

@@ -18,12 +18,23 @@ func CallJSON[Reply any](e *Endpoint, addr string, kind Kind, timeout time.Durat
 
 // OrderJSON is CallJSON for a kind that needs an admin's token.
 func OrderJSON[Reply any](e *Endpoint, addr string, kind Kind, timeout time.Duration, request any, token string) (Reply, error) {
+	return exchangeJSON[Reply](addr, request, func(body []byte) ([]byte, error) {
+		return e.Call(addr, kind, timeout, append(body, Signature(token)...))
+	})
+}
+
+// AskJSON is CallJSON for a question that only one node may answer.
+func AskJSON[Reply any](e *Endpoint, to Callee, kind Kind, timeout time.Duration, request any) (Reply, error) {
+	return exchangeJSON[Reply](to.Addr, request, func(body []byte) ([]byte, error) { return e.ask(to, kind, timeout, nil, [][]byte{body}) })
+}
+
+func exchangeJSON[Reply any](addr string, request any, call func([]byte) ([]byte, error)) (Reply, error) {
 	var reply Reply
 	body, err := json.Marshal(request)
 	if err != nil {
 		return reply, Errorf(Invalid, "cannot encode the request: %v", err)
 	}
-	if body, err = e.Call(addr, kind, timeout, append(body, Signature(token)...)); err != nil {
+	if body, err = call(body); err != nil {
 		return reply, err
 	}
 	if err := json.Unmarshal(body, &reply); err != nil {

@@ -20,6 +20,8 @@ const (
 type Header struct {
 	Kind Kind
 	Role Role
+	// Named marks a Question whose body begins with its Callee.
+	Named bool
 	// Code is set in the Answer to a call that failed, whose body is then the error's detail.
 	Code Code
 	Call uint64

@@ -8,6 +8,9 @@ var rollCallBugs = []bug{
 	{"trust the last look for good", directed(trialFolder, "TestBothSidesOfARecoveryDoubtUntilTheGivenUpOneLearnsOfIt"), []edit{
 		{"role/store/rollcall/store.go", "s.agent.Runtime.Elapsed() < s.trustedUntil", "s.trustedUntil > 0"},
 	}},
+	{"whoever has the address answers", directed(trialFolder, "TestARecoveryOfControlMissesTheNodesWhoseAddressesOthersHave"), []edit{
+		{"seam/rpc/callee.go", "binary.LittleEndian.Uint64(r.Body) != xxhash.Sum64String(own.name)", "false"},
+	}},
 	{"a lone control adds any member", directed(trialFolder, "TestALoneControlGainsOnlyMembersThatItsFlagNames"), []edit{
 		{"role/planner/repair.go", "!slices.Contains(p.Control, n.Addr)", "false"},
 	}},

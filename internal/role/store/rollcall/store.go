@@ -163,6 +163,11 @@ func (s *Store) isExcused(c call) bool {
 	case by.Retiring:
 		return true
 	}
-	recovering, err := rpc.CallJSON[bool](s.agent.Endpoint, by.Addr, rpc.KindRecovering, askTimeout, struct{}{})
-	return err == nil && !recovering && s.agent.Pull(by.Addr, askTimeout) == nil
+	member := view.Callee(by).OnAnyDisk()
+	recovering, err := rpc.AskJSON[bool](s.agent.Endpoint, member, rpc.KindRecovering, askTimeout, struct{}{})
+	if err != nil || recovering {
+		return false
+	}
+	_, err = s.agent.Consult(member, askTimeout)
+	return err == nil
 }

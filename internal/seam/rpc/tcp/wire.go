@@ -22,6 +22,7 @@ const (
 	helloBytes  = 8
 	sumOffset   = 32
 	headerBytes = sumOffset + 4
+	namedBit    = 0x80 // in the byte of the role
 
 	// A read buffer starts small and doubles each time that a read fills it, so only busy connections pay.
 	minReadBytes = 1 << 10
@@ -129,7 +130,11 @@ func (e *encoder) encode(frames []frame) net.Buffers {
 func appendHeader(b []byte, f frame) []byte {
 	start := len(b)
 	b = order.AppendUint32(b, uint32(rpc.BodySize(f.body)))
-	b = append(b, byte(f.header.Kind), byte(f.header.Role), byte(f.header.Code), byte(f.header.Strike))
+	role := byte(f.header.Role)
+	if f.header.Named {
+		role |= namedBit
+	}
+	b = append(b, byte(f.header.Kind), role, byte(f.header.Code), byte(f.header.Strike))
 	b = order.AppendUint64(b, f.header.Call)
 	b = order.AppendUint64(b, f.header.Cluster)
 	b = order.AppendUint64(b, uint64(f.header.Beat))
@@ -156,8 +161,8 @@ func (d *decoder) next() (rpc.Header, []byte, error) {
 	}
 	b := d.unread[:headerBytes]
 	size := order.Uint32(b)
-	header := rpc.Header{Kind: rpc.Kind(b[4]), Role: rpc.Role(b[5]), Code: rpc.Code(b[6]), Call: order.Uint64(b[8:]), Cluster: order.Uint64(b[16:])}
-	header.Strike, header.Beat = rpc.Strike(b[7]), time.Duration(order.Uint64(b[24:]))
+	header := rpc.Header{Kind: rpc.Kind(b[4]), Role: rpc.Role(b[5] &^ namedBit), Code: rpc.Code(b[6]), Call: order.Uint64(b[8:]), Cluster: order.Uint64(b[16:])}
+	header.Named, header.Strike, header.Beat = b[5]&namedBit != 0, rpc.Strike(b[7]), time.Duration(order.Uint64(b[24:]))
 	if size > rpc.MaxBodyBytes || header.Role < rpc.Message || header.Role > rpc.Answer {
 		return rpc.Header{}, nil, fmt.Errorf("a frame has role %d and %d bytes", header.Role, size)
 	}
