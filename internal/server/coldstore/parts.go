@@ -10,13 +10,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/minio/minio-go/v7/pkg/signer"
+
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A cold store passes its callers' own requests on to its parts, which check the same signature. See bucket.Parts.
 
-// pageTimeout bounds a part's page of a listing.
+// pageTimeout bounds a part's page of a listing, and its look for a required object.
 const pageTimeout = 10 * time.Second
 
 var errOtherPart = refusal(http.StatusServiceUnavailable, "ServiceUnavailable", "this process is a part of a cold store, and not the one that was asked for; the cold URL should name the process that has --parts")
@@ -36,7 +38,7 @@ type partCaller struct {
 func (c partCaller) RoundTrip(received *http.Request) (*http.Response, error) {
 	r := received.Clone(received.Context())
 	r.RequestURI, r.URL.Scheme = "", c.config.PartsScheme
-	r.Header.Del(bucket.RequiredHeader) // That is checked here, where the object is.
+	r.Header.Del(bucket.RequiredHeader) // That has been checked here.
 	c.part.Direct(r)
 	answer, err := c.config.PartsTransport.RoundTrip(r)
 	if err != nil {
@@ -47,6 +49,26 @@ func (c partCaller) RoundTrip(received *http.Request) (*http.Response, error) {
 		answer.Header.Del(bucket.PartHeader)
 	}
 	return answer, err
+}
+
+// require returns errNoRequired if the part lacks an object. That request is this process's own, so it signs it.
+func (c partCaller) require(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	r := &http.Request{Method: http.MethodHead, URL: &url.URL{Host: c.part.Address, Path: "/" + name}, Host: c.part.Address, Header: http.Header{}}
+	r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	answer, err := c.RoundTrip(signer.SignV4(*r, c.config.Key.ID, c.config.Key.Secret, "", "us-east-1").WithContext(ctx))
+	if err != nil {
+		return partFailed(err)
+	}
+	defer answer.Body.Close()
+	switch answer.StatusCode {
+	case http.StatusOK:
+		return nil
+	case http.StatusNotFound:
+		return errNoRequired
+	}
+	return partFailed(fmt.Errorf("%s gave %s", c.part.Address, answer.Status))
 }
 
 // passOn answers with what a part answers.

@@ -212,8 +212,8 @@ func (s *Server) checkRequired(w http.ResponseWriter, r *http.Request, bucketNam
 		return err
 	}
 	w.Header().Set(bucket.RequiredHeader, url.QueryEscape(key))
-	if _, found := s.parts.Holder(key); found {
-		return errUnsupported
+	if part, found := s.parts.Holder(key); found {
+		return partCaller{s, part}.require(r.Context(), bucketName+"/"+key)
 	}
 	file, _, err := s.dir.open(bucketName + "/" + key)
 	if errors.Is(err, errNoSuchKey) {
