@@ -84,7 +84,8 @@ type trialWriteError struct{ error }
 
 func (e trialWriteError) Unwrap() error { return e.error }
 
-// Prove writes, reads, lists and deletes a small object, whose name is the caller's alone.
+// Prove writes, reads, lists and deletes a small object, whose name is the caller's alone. It gives ErrUnconditional unless PutNew keeps
+// that object.
 func (s *S3) Prove(caller string) error {
 	name, text := TrialPrefix+caller, rand.Text()
 	if err := s.Put(name, strings.NewReader(text), int64(len(text))); err != nil {
@@ -101,6 +102,11 @@ func (s *S3) Prove(caller string) error {
 	if err == nil && (!listed || string(back) != text) {
 		err = s.describe("check", name, errors.New("an object that was just written is not listed, or reads back otherwise"))
 	}
+	if err == nil {
+		if err = requireTaken(s, name, []byte(text)); err != nil && !errors.Is(err, ErrUnconditional) {
+			err = trialWriteError{err}
+		}
+	}
 	return errors.Join(err, s.discard(name))
 }
 
@@ -115,21 +121,24 @@ func (s *S3) discard(name string) error {
 	return nil
 }
 
-// ProveConditional returns ErrUnconditional unless PutNew keeps an object that is there.
-func (s *S3) ProveConditional() error {
-	name := TrialPrefix + rand.Text()
-	return errors.Join(PutFirst(s, name, []byte(name)), s.discard(name))
-}
-
 // PutFirst is PutNew for a service that may ignore the condition. It puts the object a second time, and if that succeeds it deletes the
 // object and returns ErrUnconditional.
 func PutFirst(b Bucket, name string, data []byte) error {
 	if err := b.PutNew(name, data); err != nil {
 		return err
 	}
+	err := requireTaken(b, name, data)
+	if errors.Is(err, ErrUnconditional) {
+		return errors.Join(err, b.Delete(name))
+	}
+	return err
+}
+
+// requireTaken puts an object that is there once more, and returns ErrUnconditional if that succeeds.
+func requireTaken(b Bucket, name string, data []byte) error {
 	switch err := b.PutNew(name, data); {
 	case err == nil:
-		return errors.Join(ErrUnconditional, b.Delete(name))
+		return ErrUnconditional
 	case errors.Is(err, ErrExists):
 		return nil
 	default:

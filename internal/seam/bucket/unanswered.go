@@ -1,11 +1,16 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // Tracking is a Bucket that makes several attempts at an upload, and so can succeed while an earlier one is still on its way.
@@ -41,10 +46,31 @@ func (w withTracking) RoundTrip(r *http.Request) (*http.Response, error) {
 	if failure, ok := errors.AsType[*net.OpError](err); !tracked || ok && failure.Op == "dial" {
 		return answer, err
 	}
-	if err != nil || answer.StatusCode == http.StatusBadGateway || answer.StatusCode == http.StatusGatewayTimeout {
+	if err != nil || !isServices(answer) {
 		unanswered.Store(true)
 	}
 	return answer, err
+}
+
+// isServices reports whether the service itself has answered an upload. A proxy that gives up on one may answer with any status, so only
+// a success or an S3 error document shows that. A gateway's status never does, since what lies behind it may yet act.
+func isServices(answer *http.Response) bool {
+	const maxDocumentBytes = 64 << 10
+	switch answer.StatusCode {
+	case http.StatusOK, http.StatusNoContent:
+		return true
+	case http.StatusBadGateway, http.StatusGatewayTimeout:
+		return false
+	}
+	var read bytes.Buffer
+	var document minio.ErrorResponse
+	body := answer.Body
+	err := xml.NewDecoder(io.TeeReader(io.LimitReader(body, maxDocumentBytes), &read)).Decode(&document)
+	answer.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(&read, body), body}
+	return err == nil && document.Code != ""
 }
 
 // withValues is a context that also has the values of another.

@@ -22,6 +22,12 @@ func TestAnUploadThatSucceedsTellsOfItsUnansweredAttempts(t *testing.T) {
 			w.WriteHeader(http.StatusGatewayTimeout)
 		case name == "refused":
 			w.WriteHeader(http.StatusServiceUnavailable)
+			_, _ = io.WriteString(w, "<Error><Code>SlowDown</Code></Error>")
+		case name == "varnish":
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_, _ = io.WriteString(w, "<html><body><h1>Error 503 Backend fetch failed</h1></body></html>")
+		case name == "impatient":
+			w.WriteHeader(http.StatusRequestTimeout)
 		}
 	}))
 	defer server.Close()
@@ -29,7 +35,7 @@ func TestAnUploadThatSucceedsTellsOfItsUnansweredAttempts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, want := range map[string]bool{"plain": false, "cut": true, "refused": false, "gateway": true} {
+	for name, want := range map[string]bool{"plain": false, "cut": true, "refused": false, "gateway": true, "varnish": true, "impatient": true} {
 		if unanswered, err := s.PutNewTracked(name, []byte("x")); err != nil || unanswered != want {
 			t.Errorf("%s: unanswered is %t, and the error %v", name, unanswered, err)
 		}

@@ -28,7 +28,6 @@ type service interface {
 	bucket.Bucket
 	Create() error
 	Prove(caller string) error
-	ProveConditional() error
 }
 
 func (p *process) openBucket(url string) (service, error) {
@@ -143,16 +142,10 @@ func (p *process) requireFree(view *cluster.View, objects service, url string) e
 	if err == nil {
 		err = p.prove(objects)
 	}
-	if bucket.MayBeFull(err) && objstore.HoldsBackups(objects, view.Cluster) {
-		return nil // A backup makes room, or fails by itself.
+	if (bucket.MayBeFull(err) || errors.Is(err, bucket.ErrUnconditional)) && objstore.HoldsBackups(objects, view.Cluster) {
+		return nil // A backup makes room, or fails by itself. Only its bucket's claim needs a condition.
 	}
-	if err != nil {
-		return err
-	}
-	if claimed, err := objstore.Has(objects, objstore.ClaimName); claimed || err != nil {
-		return err
-	}
-	return objects.ProveConditional()
+	return err
 }
 
 func (p *process) prove(objects service) error {
@@ -177,9 +170,11 @@ func (p *process) watchBucket(ctx context.Context) {
 			return
 		}
 		due = time.Now().Add(retrialPause)
-		p.bucketProblem.Store(new(cluster.Problemf("cold_store_failing",
-			"Store %s cannot write, read, list and delete in the bucket, so data will not go cold or expire. Check its key, and the bucket's room: %v",
-			p.agent.Identity.Name, err)))
+		effect := "cannot write, read, list and delete in the bucket, so data will not go cold or expire. Check its key, and the bucket's room"
+		if errors.Is(err, bucket.ErrUnconditional) {
+			effect = "can overwrite objects that must be written only once, so erased values may return. Check the service, and any gateway before it"
+		}
+		p.bucketProblem.Store(new(cluster.Problemf("cold_store_failing", "Store %s %s: %v", p.agent.Identity.Name, effect, err)))
 	})
 }
 

@@ -47,7 +47,6 @@ type drillBucket struct {
 
 func (d drillBucket) Create() error             { return d.own.Create() }
 func (d drillBucket) Prove(caller string) error { return d.own.Prove(caller) }
-func (d drillBucket) ProveConditional() error   { return d.own.ProveConditional() }
 
 func (p *process) openForDrill(url string) (service, error) {
 	base, err := p.openS3(url)
