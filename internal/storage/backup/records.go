@@ -62,8 +62,9 @@ func hashOfID(id string) string { return fmt.Sprintf("%016x", xxhash.Sum64String
 // parseRank reads the name of a record or a closing, after its prefix.
 func parseRank(prefix, name string) (r rank, ok bool) {
 	stem, ok := strings.CutPrefix(name, prefix)
-	_, err := fmt.Sscanf(stem, "%d-%d-", &r.number, &r.began)
-	return r, ok && err == nil
+	var hash uint64
+	_, err := fmt.Sscanf(stem, "%d-%d-%x", &r.number, &r.began, &hash)
+	return r, ok && err == nil && strings.HasSuffix(stem, fmt.Sprintf("%d-%016x", r.began, hash))
 }
 
 // listRecords returns those of a cluster, oldest first.

@@ -2,9 +2,8 @@ package objstore
 
 import (
 	"errors"
-	"path"
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -18,12 +17,14 @@ const LoanPrefix = "/loan-"
 // LoanName names the loan of a folder to a cluster. Cluster format 2 wrote a date in the place of "for", and would end a loan by it.
 func LoanName(folder, borrower string) string { return folder + LoanPrefix + "for-" + borrower }
 
+var loanName = regexp.MustCompile(LoanPrefix + `[^/.]*-([[:alnum:]]+)$`)
+
 // BorrowerOf returns the cluster that an object lends to, or "" if the object is no loan.
 func BorrowerOf(name string) string {
-	if !strings.HasPrefix("/"+path.Base(name), LoanPrefix) {
-		return ""
+	if match := loanName.FindStringSubmatch(name); match != nil {
+		return match[1]
 	}
-	return name[strings.LastIndex(name, "-")+1:]
+	return ""
 }
 
 // Lent is what the loans in a folder keep.
@@ -41,7 +42,11 @@ func (l Lent) Keeps(o Object) bool { return l.all || l.owners[o.Owner] }
 func (t *Store) LentFrom(folder string) (Lent, error) {
 	kept := Lent{owners: map[string]bool{}}
 	err := t.Bucket.List(folder+LoanPrefix, func(name string, size int64) error {
-		kept.Borrowers = append(kept.Borrowers, BorrowerOf(name))
+		borrower := BorrowerOf(name)
+		if borrower == "" {
+			return nil
+		}
+		kept.Borrowers = append(kept.Borrowers, borrower)
 		loan, err := ReadWhole(t, name, size, catalog.DecodeLoan)
 		if errors.Is(err, ErrDamaged) {
 			kept.all = true

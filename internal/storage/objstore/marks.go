@@ -117,7 +117,7 @@ func HoldsBackups(b bucket.Bucket, clusterID string) bool {
 // Occupant returns the id of a cluster, other than the given one, that uses the bucket, or "".
 func Occupant(b bucket.Bucket, clusterID string) (occupant string, err error) {
 	found := func(id string) error {
-		if id == clusterID {
+		if clusterID != "" && strings.HasPrefix(id, clusterID) { // Another program may have left a copy of the mark under a longer name.
 			return nil
 		}
 		occupant = id

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -59,10 +60,16 @@ func ParseName(name string) (o Object, ok bool) {
 	if err == nil && len(parts) == 3 {
 		o.Until, err = strconv.ParseInt(parts[2], 10, 64)
 	}
-	return o, err == nil && len(parts[0]) >= 12 && len(parts) <= 3 && strings.Count(dir, "/") <= 2
+	return o, err == nil && len(parts[0]) >= 12 && len(parts) <= 3 && strings.Count(dir, "/") <= 2 && (!o.Manifest || name == o.Owner)
 }
 
-// List visits the cold tier's objects whose names start with prefix, less the blanks. Those of one kind in one folder come in
+// isForeign reports whether another program has made an object, under a name that begins as one of the cold tier's. It may be a copy, so it
+// is swept with its owner. But it is no part of that.
+func (o Object) isForeign() bool { return !ownEnding.MatchString(o.Name[len(o.Owner):]) }
+
+var ownEnding = regexp.MustCompile(`^(\.(sum|raw|block|labels|exchanges)\.\d{6}|\.notice)?$`)
+
+// List visits the cold tier's own objects whose names start with prefix, less the blanks. Those of one kind in one folder come in
 // order of revision.
 func (t *Store) List(prefix string, visit func(Object) error) error {
 	return t.ListAfter(prefix, "", visit)
@@ -70,6 +77,16 @@ func (t *Store) List(prefix string, visit func(Object) error) error {
 
 // ListAfter is List for the names that sort after another.
 func (t *Store) ListAfter(prefix, after string, visit func(Object) error) error {
+	return t.ListWithCopies(prefix, after, func(o Object) error {
+		if o.isForeign() {
+			return nil
+		}
+		return visit(o)
+	})
+}
+
+// ListWithCopies is ListAfter, and also visits what other programs have left under the name of a segment or a copy.
+func (t *Store) ListWithCopies(prefix, after string, visit func(Object) error) error {
 	return bucket.ListAfter(t.Bucket.Bucket, prefix, after, func(name string, size int64) error {
 		o, ok := ParseName(name)
 		if o.Size = size; !ok || o.IsBlank() {
@@ -125,6 +142,9 @@ func (t *Store) InventoryOf(folder string) (Inventory, error) {
 func (v *Inventory) Add(o Object) {
 	if o.Manifest {
 		v.Manifests = append(v.Manifests, o)
+		return
+	}
+	if o.isForeign() {
 		return
 	}
 	v.Segments = v.Segments || !strings.Contains(o.Name, CopySuffix)

@@ -79,7 +79,7 @@ func ParseTimeline(name string) (o Object, ok bool) {
 	base, isTimeline := strings.CutPrefix(path.Base(name), timelinePrefix)
 	o, ok = ParseName(path.Join(path.Dir(name), base))
 	o.Name, o.Owner = name, strings.TrimSuffix(name, path.Ext(name))
-	return o, ok && isTimeline
+	return o, ok && isTimeline && slices.Contains(timelineCopies, path.Ext(name)) && path.Ext(o.Owner) == ""
 }
 
 // MayUse reports whether a manifest may depend on one of its folder's timelines. A writer uses only the last that it has begun to store.
