@@ -97,6 +97,34 @@ func (o Overlay) List(prefix string, visit func(name string, size int64) error) 
 // DrillPrefix is where, within a Base, drills have their Own. Their listings leave it out.
 const DrillPrefix = "drills/"
 
+// Drills returns the names of the drills that have objects in a Base.
+func Drills(base Bucket) (names []string, _ error) {
+	for after := ""; ; {
+		err := ListAfter(base, DrillPrefix, after, func(name string, _ int64) error {
+			drill, _, within := strings.Cut(strings.TrimPrefix(name, DrillPrefix), "/")
+			if !within || drill == "" {
+				return nil
+			}
+			names, after = append(names, drill), DrillPrefix+drill+"0" // That is the byte after the slash.
+			return errSeenEnough
+		})
+		if !errors.Is(err, errSeenEnough) {
+			return names, err
+		}
+	}
+}
+
+// PutByDrill returns the name in a Base of an object that a drill has put.
+func PutByDrill(drill, name string) string { return DrillPrefix + drill + "/" + putPrefix + name }
+
+// NameInDrill undoes PutByDrill.
+func NameInDrill(name string) (_ string, ok bool) {
+	rest, ok := strings.CutPrefix(name, DrillPrefix)
+	_, rest, _ = strings.Cut(rest, "/")
+	rest, put := strings.CutPrefix(rest, putPrefix)
+	return rest, ok && put
+}
+
 // inherits reports whether Base has an object that has not been deleted.
 func (o Overlay) inherits(name string) (bool, error) {
 	if found, err := has(o.Base, name); !found {

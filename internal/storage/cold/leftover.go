@@ -10,17 +10,22 @@ import (
 )
 
 // Leftover describes an object in a group's folder, or an old version of one, that may have data which the group had dropped by some
-// revision of its catalog. It returns "" if there is none. Such an object is not live, and is from before then or of another history.
+// revision of its catalog. It returns "" if there is none. Such an object is not live, and is from before then or of another history,
+// or else a drill has put it under its own prefix.
 // If the first is one that only an operator can remove, kept names up to cluster.MaxKeptObjects of those.
 func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.Catalog) (found string, kept []string, err error) {
 	// Once those names are settled, nothing can arrive behind the listing.
 	if current().MayStillUpload(revision) {
 		return "an upload that was cut short, and may yet arrive", nil, nil
 	}
-	return t.findLeft(folder, func(o objstore.Object) bool {
+	found, kept, err = t.findLeft(folder, func(o objstore.Object) bool {
 		c := current()
 		return hasPoints(o) && (o.Revision <= revision || !c.Committed(o.Stamp)) && !c.InBucket(o.Owner)
 	}, func(o objstore.Object) bool { return isKept(o, current()) })
+	if found != "" || err != nil {
+		return found, kept, err
+	}
+	return t.leftByDrills(folder)
 }
 
 // OwnLeftover is Leftover for the objects that this process has put. It serves a replica that no longer leads, and has only an old catalog.
@@ -37,7 +42,7 @@ func hasPoints(o objstore.Object) bool {
 
 func (t *Tier) findLeft(folder string, left, stays func(objstore.Object) bool) (found string, kept []string, err error) {
 	owner, keeping := "", false
-	err = t.List(folder+"/", func(o objstore.Object) error {
+	err = t.ListWithCopies(folder+"/", "", func(o objstore.Object) error {
 		if o.Owner != owner {
 			isLeft := left(o)
 			if owner, keeping = o.Owner, isLeft && stays(o); isLeft && found == "" {

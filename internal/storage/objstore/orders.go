@@ -30,8 +30,11 @@ const (
 
 // ordersPrefix includes the site, so that a copy of the cluster keeps a record of its own.
 func ordersPrefix(req *cluster.RecordRequest) string {
-	return fmt.Sprintf("wattshed-orders-%s-%x-", req.Cluster, req.Site)
+	return fmt.Sprintf("%s%x-", OrdersOf(req.Cluster), req.Site)
 }
+
+// OrdersOf returns how the names of a cluster's orders begin, at any site.
+func OrdersOf(clusterID string) string { return "wattshed-orders-" + clusterID + "-" }
 
 func orderName(req *cluster.RecordRequest, slot uint64) string {
 	return fmt.Sprintf("%s%012d", ordersPrefix(req), slot)
