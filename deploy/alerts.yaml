@@ -1,5 +1,5 @@
 # Prometheus alert rules for whatever endangers one of Wattshed's promises. docs/operating.md says
-# what to do about each.
+# what to do about each. A scrape that fails ends its series, so a rule with a long wait takes the last value within 30s.
 groups:
   - name: wattshed
     rules:
@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: "Some data cannot be written or read: {{ $labels.kind }}"
       - alert: WattshedDegraded
-        expr: max by (job, kind) (wattshed_problem) == 1
+        expr: max by (job, kind) (last_over_time(wattshed_problem[30s])) == 1
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -72,7 +72,7 @@ groups:
           summary: "{{ $labels.instance }} hears no cluster time, or its own clock is ahead"
       - alert: WattshedTimeLags
         # A shorter lag does no harm.
-        expr: max by (job) (wattshed_time_lag_seconds) > 900
+        expr: max by (job) (last_over_time(wattshed_time_lag_seconds[30s])) > 900
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -83,7 +83,7 @@ groups:
         annotations:
           summary: Some partitions can be neither written nor read
       - alert: WattshedReplicasMissing
-        expr: max by (job) (wattshed_groups_missing_replicas) > 0
+        expr: max by (job) (last_over_time(wattshed_groups_missing_replicas[30s])) > 0
         for: 5m
         labels: {severity: page}
         annotations:
@@ -112,7 +112,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under a tenth of its disk left"
       - alert: WattshedTieringBehind
-        expr: wattshed_tiering_lag_seconds > wattshed_hot_retention_seconds / 2 + 3 * wattshed_cold_bucket_seconds
+        expr: >-
+          last_over_time(wattshed_tiering_lag_seconds[30s])
+          > last_over_time(wattshed_hot_retention_seconds[30s]) / 2 + 3 * last_over_time(wattshed_cold_bucket_seconds[30s])
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -123,7 +125,9 @@ groups:
         annotations:
           summary: "{{ $value }} cold segments are missing or corrupt, and the bucket has their only copy"
       - alert: WattshedBucketTrouble
-        expr: sum by (job) (wattshed_cold_wrong_bucket_groups + wattshed_cold_rivalled_groups + wattshed_cold_versions_kept_groups) > 0
+        expr: >-
+          sum by (job) (last_over_time(wattshed_cold_wrong_bucket_groups[30s]) + last_over_time(wattshed_cold_rivalled_groups[30s])
+          + last_over_time(wattshed_cold_versions_kept_groups[30s])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -135,7 +139,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
       - alert: WattshedNodeNotReady
-        expr: wattshed_ready == 0
+        expr: last_over_time(wattshed_ready[30s]) == 0
         for: 30m
         labels: {severity: ticket}
         annotations:

@@ -27,7 +27,8 @@ scrape_configs:
     honor_labels: true
     params:
       # A meter that is switched to another feeder leaves the count of its old one with its next reading.
-      lookback_delta: [1d]
+      # Keep this within the hot retention, and an hour or two above the offset in grid-alerts.yaml.
+      lookback_delta: [3d]
       match[]:
         - feeder_meters = count by (feeder) (voltage)
     scheme: https
