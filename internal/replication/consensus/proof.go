@@ -136,7 +136,8 @@ func (h *Host) serveProof(_ string, q insync.Question) (a insync.Answer, err err
 	return a, nil
 }
 
-// hasLost reports whether a member of a group ran on this node, and never will again because its disk or its replica has gone bad.
+// hasLost reports whether a member of a group ran on this node, and never will again because its disk or its replica has gone bad,
+// or its disk has been given to a newer member.
 // A member that its group has removed is not lost: the asker's memberships are then out of date.
 // It does not wait until a bad disk's replicas have been set aside, which takes many syncs.
 func (h *Host) hasLost(q insync.Question) bool {
@@ -149,7 +150,9 @@ func (h *Host) hasLost(q insync.Question) bool {
 		if i < 0 {
 			return false
 		}
-		disk = group.Members[i].Disk
+		if disk = group.Members[i].Disk; disk == h.Disk() && group.On(disk).Replica != q.Replica {
+			return true
+		}
 	}
 	if h.marks.gone(disk) {
 		return true
