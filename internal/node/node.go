@@ -126,6 +126,7 @@ func (n *Node) startReplicas() (err error) {
 		if err != nil {
 			return err
 		}
+		n.witness.ServeCold(n.Host.ColdWitness)
 		n.peers = health.WatchPeers(n.Agent, n.replicates)
 	}
 	if cfg.Identity.Has(cluster.Control) {

@@ -13,11 +13,22 @@ const coldWitnessPrefix = "cold store #"
 
 // ColdWitness returns the name by which the cold store stands among a group's Witnesses, or "" if it cannot be one. The name changes
 // with the URL and the site, since a bucket that was copied may lack the last records, and must count as a new witness.
-func (v *View) ColdWitness(site uint64) string {
-	if v.Settings.ColdURL == "" || v.Bucket != BucketMarked {
+func (v *View) ColdWitness(site uint64) string { return v.coldWitnessAt(v.Settings.ColdURL, site) }
+
+// FormerColdWitness returns the name that it had before its last move, or "".
+func (v *View) FormerColdWitness(site uint64) string { return v.coldWitnessAt(v.FormerColdURL, site) }
+
+func (v *View) coldWitnessAt(url string, site uint64) string {
+	if url == "" || v.Bucket != BucketMarked {
 		return ""
 	}
-	return fmt.Sprintf("%s%016x", coldWitnessPrefix, xxhash.Sum64String(v.Settings.ColdURL)^site)
+	return fmt.Sprintf("%s%016x", coldWitnessPrefix, xxhash.Sum64String(url)^site)
+}
+
+// HasColdKey reports whether a node has the cold store's key, as only stores do.
+func (v *View) HasColdKey(node string) bool {
+	n := v.Node(node)
+	return n != nil && n.Has(Store)
 }
 
 // IsColdWitness reports whether a witness is a cold store, and no node.

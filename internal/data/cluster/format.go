@@ -65,6 +65,9 @@ const (
 // FormatNamedCalls has calls that name their node and its disk.
 const FormatNamedCalls Format = 6
 
+// FormatColdDetours has stores make other nodes' exchanges with the cold store, where that is a witness.
+const FormatColdDetours Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

@@ -15,7 +15,6 @@ package insync
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -96,9 +95,9 @@ func (c Caller) exchange(places []Place, offer witness.State, timeout time.Durat
 			addrs[p.Node], names = p.Addr, append(names, p.Node)
 		}
 	}
-	return poll(c.Runtime, names, enough, func(name string) (witness.State, error) {
+	return sched.Poll(c.Runtime, names, enough, func(name string) (witness.State, error) {
 		if cluster.IsColdWitness(name) {
-			return c.Cold.Exchange(name, c.Group, offer, max(timeout, witness.ColdTimeout))
+			return c.Cold.ExchangeAnyWay(c.Endpoint, addrs, name, c.Group, offer, max(timeout, witness.ColdTimeout))
 		}
 		state, err := witness.Exchange(c.Endpoint, addrs[name], name, c.Group, offer, timeout)
 		isWitness := slices.ContainsFunc(places, func(p Place) bool { return p.Node == name && p.Replica == 0 })
@@ -114,32 +113,6 @@ func (c Caller) bringUpToDate(addr, name string, restart uint64) {
 	if record, leads := c.CurrentRecord(); leads {
 		_, _ = witness.Exchange(c.Endpoint, addr, name, c.Group, witness.State{Record: record, Restart: restart}, Timeout(1))
 	}
-}
-
-// poll makes a call for each key at once, and returns the answers so far when they are enough or all calls have ended.
-func poll[K comparable, A any](rt sched.Runtime, keys []K, enough func(map[K]A) bool, call func(K) (A, error)) map[K]A {
-	var mu sync.Mutex
-	answers, left, over, done := map[K]A{}, len(keys), false, rt.NewSignal()
-	for _, key := range keys {
-		rt.Go(func() {
-			answer, err := call(key)
-			mu.Lock()
-			defer mu.Unlock()
-			if over {
-				return
-			}
-			if left--; err == nil {
-				answers[key] = answer
-			}
-			if over = left == 0 || enough(answers); over {
-				done.Notify()
-			}
-		})
-	}
-	if len(keys) > 0 {
-		done.Wait(sched.Forever)
-	}
-	return answers
 }
 
 func every[T any](items []T, holds func(T) bool) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A replica that starts assumes that its own disk is the one old disk, and so that all others are sound. If its disk is
@@ -114,7 +115,7 @@ func replicasAt(places []Place) (ids []uint64) {
 func (c Caller) ask(own Answer, places []Place, timeout time.Duration, enough func(inquiry) bool) inquiry {
 	ids := those(replicasAt(places), func(id uint64) bool { return id != 0 && id != c.Replica })
 	heard := func(answers map[uint64]Answer) inquiry { return inquiry{self: c.Replica, own: own, answers: answers} }
-	return heard(poll(c.Runtime, ids, func(answers map[uint64]Answer) bool { return enough(heard(answers)) }, func(id uint64) (Answer, error) {
+	return heard(sched.Poll(c.Runtime, ids, func(answers map[uint64]Answer) bool { return enough(heard(answers)) }, func(id uint64) (Answer, error) {
 		place := places[slices.IndexFunc(places, func(p Place) bool { return p.Replica == id })]
 		return rpc.CallJSON[Answer](c.Endpoint, place.Addr, rpc.KindProof, timeout, Question{c.Group, place, own.Revision})
 	}))

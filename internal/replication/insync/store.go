@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Outcome is how an attempt to store a term or a record ended.
@@ -61,7 +62,7 @@ func (c Caller) StoreAnyWay(members Memberships, places []Place, offer witness.S
 	stored := func(outcomes map[Place]Outcome) bool {
 		return slices.ContainsFunc(ways, func(way Place) bool { return outcomes[way].Stored })
 	}
-	outcomes := poll(c.Runtime, ways, stored, func(way Place) (Outcome, error) {
+	outcomes := sched.Poll(c.Runtime, ways, stored, func(way Place) (Outcome, error) {
 		if way == (Place{}) {
 			return c.Store(members, places, offer, timeout), nil
 		}

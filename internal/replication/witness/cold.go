@@ -3,9 +3,6 @@ package witness
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,8 +22,6 @@ const (
 	// ColdTimeout is the least time that an exchange with the cold store is given, since it takes up to three requests in a row.
 	// A slower cold store is no witness: a failover makes two exchanges, and routers hold its writes for 3.5 s.
 	ColdTimeout = 1300 * time.Millisecond
-	// An object is removed once coldCover others cover it. A listing need not be atomic, and must not miss both it and what replaces it.
-	coldCover = 8
 	// maxColdCalls bounds the calls that a cold store which hangs can hold.
 	maxColdCalls   = 64
 	coldRetryPause = time.Second
@@ -34,10 +29,10 @@ const (
 
 var (
 	errColdSilent = errors.New("the cold store does not answer")
-	errColdMoved  = errors.New("that witness is not the cold store which this node knows")
+	errColdMoved  = errors.New("that witness is no cold store that this node can use")
 )
 
-// Cold is a store's way to the registers in the cold store.
+// Cold is a node's way to the registers in the cold store.
 type Cold struct {
 	Runtime sched.Runtime
 	Node    string
@@ -45,24 +40,50 @@ type Cold struct {
 	Site    func() uint64
 	Open    func(url string) (bucket.Bucket, error)
 
-	latest bucket.Latest
-
-	mu    sync.Mutex
-	calls int
-	kept  states // as last listed
-	// err is set from the Elapsed time checkedAt, when the last check began, until that has succeeded.
+	mu sync.Mutex
+	// After a move, a group needs the former bucket until it has committed a list that names the present one.
+	present, former coldBucket
+	// err is set from the Elapsed time checkedAt, when the last check of the present bucket began, until that has succeeded.
 	err       error
 	checkedAt time.Duration
 }
 
-// Exchange is like the function Exchange, for a name from cluster.View.ColdWitness.
+// coldBucket is what a node knows of one bucket. Cold's lock guards all but latest.
+type coldBucket struct {
+	latest bucket.Latest
+	calls  int
+	kept   states // as last listed
+	missed bool   // the node's own last exchange failed
+}
+
+// find returns the bucket that a witness's name stands for, or nil.
+func (c *Cold) find(name string) (_ *coldBucket, url string) {
+	switch view, site := c.View(), c.Site(); name {
+	case view.ColdWitness(site):
+		return &c.present, view.Settings.ColdURL
+	case view.FormerColdWitness(site):
+		return &c.former, view.FormerColdURL
+	}
+	return nil, ""
+}
+
+// Exchange is like the function Exchange, for a name from cluster.View.ColdWitness. It needs the cold store's key.
 func (c *Cold) Exchange(name string, group timeline.GroupID, offer State, timeout time.Duration) (State, error) {
+	return c.attempt(name, group, offer, timeout, func() {})
+}
+
+// attempt makes an exchange over the node's own link. If that begins a check which does not pass in time, it calls alert.
+func (c *Cold) attempt(name string, group timeline.GroupID, offer State, timeout time.Duration, alert func()) (State, error) {
+	b, url := c.find(name)
+	if b == nil {
+		return State{}, errColdMoved
+	}
 	c.mu.Lock()
-	crowded := c.calls == maxColdCalls
-	c.calls = min(c.calls+1, maxColdCalls)
-	if now := c.Runtime.Elapsed(); offer.Record.Term != 0 && c.err == nil && now >= c.checkedAt+checkPause {
+	crowded := b.calls == maxColdCalls
+	b.calls = min(b.calls+1, maxColdCalls)
+	if now := c.Runtime.Elapsed(); b == &c.present && offer.Record.Term != 0 && c.err == nil && now >= c.checkedAt+checkPause {
 		c.err, c.checkedAt = errColdSilent, now
-		c.Runtime.Go(func() { c.check(name, group, offer) })
+		c.Runtime.Go(func() { c.check(name, group, offer, alert) })
 	}
 	c.mu.Unlock()
 	if crowded {
@@ -72,13 +93,16 @@ func (c *Cold) Exchange(name string, group timeline.GroupID, offer State, timeou
 	var err error
 	done := c.Runtime.NewSignal()
 	c.Runtime.Go(func() {
-		state, err = c.exchange(name, group, offer, false)
+		state, err = c.exchange(b, url, group, offer, false)
 		done.Notify()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.calls--
+		b.calls--
 	})
-	if !done.Wait(timeout) {
+	answered := done.Wait(timeout)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if b.missed = !answered || err != nil; !answered {
 		return State{}, errColdSilent
 	}
 	return state, err
@@ -86,14 +110,23 @@ func (c *Cold) Exchange(name string, group timeline.GroupID, offer State, timeou
 
 // check writes a state even if it is there already, and repeats that until it succeeds within ColdTimeout. Once an election needs the
 // cold store, it is too late to find it full or slow. And once it is off the lists, nothing else would show that it works again.
-func (c *Cold) check(name string, group timeline.GroupID, offer State) {
+//
+// A store that leads nothing makes no check, and control would take it to reach the cold store. So alert has the other stores try.
+func (c *Cold) check(name string, group timeline.GroupID, offer State, alert func()) {
+	passed := c.Runtime.NewSignal()
+	defer passed.Notify()
+	c.Runtime.Go(func() {
+		if !passed.Wait(ColdTimeout) {
+			alert()
+		}
+	})
 	for ; ; sched.Sleep(c.Runtime, coldRetryPause) {
-		allowed := sched.After(c.Runtime, ColdTimeout)
-		_, err := c.exchange(name, group, offer, true)
-		if errors.Is(err, errColdMoved) {
-			err = nil
-		} else if err == nil && allowed.Left() <= 0 {
-			err = errors.New("it answers too slowly")
+		var err error
+		if b, url := c.find(name); b == &c.present {
+			allowed := sched.After(c.Runtime, ColdTimeout)
+			if _, err = c.exchange(b, url, group, offer, true); err == nil && allowed.Left() <= 0 {
+				err = errors.New("it answers too slowly")
+			}
 		}
 		c.mu.Lock()
 		c.err = err
@@ -105,13 +138,24 @@ func (c *Cold) check(name string, group timeline.GroupID, offer State) {
 }
 
 // Kept returns what the cold store had of a group when this node last asked.
-func (c *Cold) Kept(group timeline.GroupID) State {
+func (c *Cold) Kept(group timeline.GroupID) State { return c.keptIn(&c.present, group) }
+
+func (c *Cold) keptIn(b *coldBucket, group timeline.GroupID) State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.kept[group]
+	return b.kept[group]
 }
 
-// Problems says whether the cold store fails as a witness. Control then takes it off the lists.
+func (c *Cold) keep(b *coldBucket, group timeline.GroupID, state State) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if b.kept == nil {
+		b.kept = states{}
+	}
+	b.kept[group] = state
+}
+
+// Problems says whether the cold store fails this node as a witness. Control takes it off the list of a group that has too few other ways.
 func (c *Cold) Problems() []cluster.Problem {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -121,14 +165,9 @@ func (c *Cold) Problems() []cluster.Problem {
 	return []cluster.Problem{cluster.Problemf("cold_store_failing", "Store %s cannot use the cold store as a witness: %v", c.Node, c.err)}
 }
 
-func (c *Cold) bucketAt(url string) (bucket.Bucket, error) { return c.latest.At(url, c.Open) }
-
-func (c *Cold) exchange(name string, group timeline.GroupID, offer State, rewrite bool) (State, error) {
+func (c *Cold) exchange(at *coldBucket, url string, group timeline.GroupID, offer State, rewrite bool) (State, error) {
 	view := c.View()
-	if name != view.ColdWitness(c.Site()) {
-		return State{}, errColdMoved
-	}
-	b, err := c.bucketAt(view.Settings.ColdURL)
+	b, err := at.latest.At(url, c.Open)
 	if err != nil {
 		return State{}, err
 	}
@@ -138,7 +177,7 @@ func (c *Cold) exchange(name string, group timeline.GroupID, offer State, rewrit
 	var state State
 	var foreign error
 	recognize := func() { foreign = objstore.Recognize(b, view.Cluster, view.BucketNonce) }
-	likelyWrite := rewrite || !c.Kept(group).covers(offer)
+	likelyWrite := rewrite || !c.keptIn(at, group).covers(offer)
 	err = sched.Parallel(c.Runtime, 2, 2, func(request int) (err error) {
 		if request == 0 {
 			state, _, err = f.read()
@@ -158,12 +197,7 @@ func (c *Cold) exchange(name string, group timeline.GroupID, offer State, rewrit
 	if err != nil {
 		return State{}, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.kept == nil {
-		c.kept = states{}
-	}
-	c.kept[group] = state
+	c.keep(at, group, state)
 	return state, nil
 }
 
@@ -178,68 +212,4 @@ func (c *Cold) write(f folder, state State) (State, error) {
 	}
 	c.Runtime.Go(func() { f.remove(spent) })
 	return merged, err
-}
-
-// folder is one group's register in a bucket.
-type folder struct {
-	bucket bucket.Bucket
-	prefix string
-}
-
-// read returns the register, and the states whose objects may go.
-func (f folder) read() (merged State, spent []State, err error) {
-	var all []State
-	err = f.bucket.List(f.prefix, func(name string, _ int64) error {
-		if state, ours := parseName(strings.TrimPrefix(name, f.prefix)); ours {
-			all = append(all, state)
-		}
-		return nil
-	})
-	for _, state := range all {
-		covering := 0
-		for _, other := range all {
-			if other.covers(state) {
-				covering++
-			}
-		}
-		if merged = merged.Merge(state); covering > coldCover {
-			spent = append(spent, state)
-		}
-	}
-	return merged, spent, err
-}
-
-func (f folder) add(s State) error { return f.bucket.Put(f.prefix+s.name(), strings.NewReader(""), 0) }
-
-func (f folder) remove(spent []State) {
-	for _, s := range spent {
-		_ = f.bucket.Delete(f.prefix + s.name()) // the next write tries again
-	}
-}
-
-// name returns the state's numbers in base 36, joined by hyphens.
-func (s State) name() string {
-	r := s.Record
-	var words []string
-	for _, n := range slices.Concat([]uint64{s.Term, r.Term, r.Seq, r.Leader, uint64(len(r.InSync))}, r.InSync, r.Lists) {
-		words = append(words, strconv.FormatUint(n, 36))
-	}
-	return strings.Join(words, "-")
-}
-
-// parseName returns false for a name that no state has, such as a folder's marker or another program's copy.
-func parseName(name string) (State, bool) {
-	const head = 5
-	var n []uint64
-	for word := range strings.SplitSeq(name, "-") {
-		number, err := strconv.ParseUint(word, 36, 64)
-		if err != nil {
-			return State{}, false
-		}
-		n = append(n, number)
-	}
-	if len(n) < head || n[4] > uint64(len(n)-head) {
-		return State{}, false
-	}
-	return State{Term: n[0], Record: Record{n[1], n[2], n[3], n[head : head+n[4]], n[head+n[4]:]}}, true
 }

@@ -3,6 +3,7 @@ package witness
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -30,6 +31,7 @@ type Register struct {
 	files   files // used only by saveLoop
 	wake    sched.Signal
 	changed sched.Watch
+	cold    atomic.Pointer[Cold] // nil unless the node is a store
 
 	mu      sync.Mutex
 	durable states // nil until the files have been read
@@ -56,6 +58,9 @@ func Serve(rt sched.Runtime, fsys disk.FS, ep *rpc.Endpoint, name string) *Regis
 }
 
 func (r *Register) serve(_ string, req request) (state State, err error) {
+	if cold := r.cold.Load(); cold != nil && cluster.IsColdWitness(req.Name) {
+		return cold.Exchange(req.Name, req.Group, req.Offer, syncPatience)
+	}
 	if req.Name != r.name {
 		return state, rpc.Errorf(rpc.Conflict, "this node is %s, and not %s", r.name, req.Name)
 	}

@@ -53,7 +53,7 @@ type request struct {
 }
 
 // Exchange merges offer into what the named node keeps for a group, and returns the result once that is durable.
-// The zero State only reads. A node at addr that has another name refuses.
+// The zero State only reads. A node at addr that has another name refuses, but a store acts for the cold store.
 func Exchange(ep *rpc.Endpoint, addr, name string, group timeline.GroupID, offer State, timeout time.Duration) (State, error) {
 	return rpc.CallJSON[State](ep, addr, rpc.KindWitness, timeout, request{name, group, offer})
 }

@@ -111,9 +111,12 @@ func (l *leader) ableWitnesses(view *cluster.View, reports map[string]*cluster.R
 	has := func(r *cluster.Report, kinds ...string) bool {
 		return r != nil && slices.ContainsFunc(r.Problems, func(p cluster.Problem) bool { return slices.Contains(kinds, p.Kind) })
 	}
-	able := planner.Able{Failing: func(node string) bool { return has(reports[node], cluster.WitnessFailing) }, Cold: view.ColdWitness(l.agent.Site())}
+	able := planner.Able{
+		Failing: func(node string) bool { return has(reports[node], cluster.WitnessFailing) }, Cold: view.ColdWitness(l.agent.Site()),
+		MissesCold: func(node string) bool { return has(reports[node], "cold_store_failing") },
+	}
 	for _, r := range reports {
-		if has(r, "cold_store_failing", "wrong_bucket") {
+		if has(r, "wrong_bucket") {
 			able.Cold = ""
 		}
 	}

@@ -28,7 +28,9 @@ type WitnessChange struct {
 // Able says who can be a witness, by the nodes' reports.
 type Able struct {
 	Failing func(node string) bool // it cannot write its witness files
-	Cold    string                 // the cold store's name as a witness, or "" if some store cannot use it
+	// Cold is the cold store's name as a witness, or "" if it cannot be one. MissesCold reports whether a store cannot use it.
+	Cold       string
+	MissesCold func(node string) bool
 }
 
 // Witnesses returns the lists that should change.
@@ -38,9 +40,7 @@ type Able struct {
 // a choice, in another group of a member's. Of two witnesses either may fail while the members run, but a proof needs both.
 // A node that is away is left out even if none can take its place, since a group does better with fewer witnesses than with dead ones.
 //
-// Where the nodes outside a group could prove nothing after a power cut that a member or its zone does not survive, the cold store stands
-// in: as a third witness beside two, and otherwise alone. A failover may then wait for it, so it does so only while it works. A group with
-// no other witness gets the cold store and its other members while a member is down, and then only a replica that starts needs it.
+// Where those nodes could prove nothing after a power cut that leaves the group a majority, the cold store stands in: see coldwitness.go.
 func Witnesses(view *cluster.View, able Able) []WitnessChange {
 	return witnessChanges(newWitnessPool(view, able), view, able, func(*cluster.Group) bool { return false })
 }
@@ -92,10 +92,8 @@ func witnessChanges(pool *witnessPool, view *cluster.View, able Able, mayWait fu
 		}
 		pool.book(g.Witnesses, -1)
 		chosen := pool.choose(g)
-		if len(chosen) == 0 && able.Cold != "" && needsColdWitness(view, g) {
-			chosen = withMembersUp(view, g, able.Cold)
-		} else if able.Cold != "" && pool.lacksProof(g, chosen) && mayLeanOnColdStore(view, g) {
-			chosen = withColdStore(g, chosen, able.Cold)
+		if able.Cold != "" {
+			chosen = coldStandIn{pool, view, able, g}.complete(chosen)
 		}
 		pool.book(chosen, 1)
 		if !slices.Equal(chosen, g.Witnesses) {
@@ -103,57 +101,6 @@ func witnessChanges(pool *witnessPool, view *cluster.View, able Able, mayWait fu
 		}
 	}
 	return changes
-}
-
-// needsColdWitness reports whether a group goes on without a member.
-func needsColdWitness(view *cluster.View, g *cluster.Group) bool {
-	return len(g.Staying()) >= 3 && slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down }) && allAreStores(view, g)
-}
-
-// allAreStores reports whether each member has the cold store's key.
-func allAreStores(view *cluster.View, g *cluster.Group) bool {
-	return !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return !view.Node(m.Node).Has(cluster.Store) })
-}
-
-// mayLeanOnColdStore reports whether the cold store can be a group's witness while all its members are up.
-func mayLeanOnColdStore(view *cluster.View, g *cluster.Group) bool {
-	failsWithIt := func(m cluster.Member) bool { return view.ColdStoreFailsWith(view.Node(m.Node)) }
-	return view.Format >= cluster.FormatBucketWitness && allAreStores(view, g) && !slices.ContainsFunc(g.Members, failsWithIt)
-}
-
-// lacksProof reports whether a group of three, on some witnesses, would wait after a power cut that leaves it a majority.
-// Of one or two witnesses a proof needs all.
-func (p *witnessPool) lacksProof(g *cluster.Group, witnesses []string) bool {
-	outside := outsiders(g, witnesses)
-	mayGoDark := func(name string) bool { return p.outlivesZone(g, p.byName[name].Zone) }
-	return len(g.Staying()) == 3 && (len(outside) == 0 || len(outside) < witnessesPerGroup && slices.ContainsFunc(outside, mayGoDark))
-}
-
-func outsiders(g *cluster.Group, witnesses []string) []string {
-	return slices.DeleteFunc(slices.Clone(witnesses), func(name string) bool { return isMember(g, name) })
-}
-
-// withColdStore returns the list for a group that lacksProof. A lone node is left out, since a proof would need it too.
-func withColdStore(g *cluster.Group, witnesses []string, cold string) []string {
-	list := []string{cold}
-	if outside := outsiders(g, witnesses); len(outside) == 2 {
-		list = append(list, outside...)
-	}
-	slices.Sort(list)
-	return list
-}
-
-// withMembersUp returns a list of the cold store and the members that are up. Those are a write quorum of it, so only a replica that
-// starts needs the cold store, and no election does.
-func withMembersUp(view *cluster.View, g *cluster.Group, cold string) []string {
-	list := []string{cold}
-	for _, m := range g.Staying() {
-		if !view.Node(m.Node).Down {
-			list = append(list, m.Node)
-		}
-	}
-	slices.Sort(list)
-	return slices.Compact(list)
 }
 
 // witnessPool is the nodes that can be witnesses now.
