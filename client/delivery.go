@@ -1,13 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 )
 
@@ -41,7 +39,7 @@ func (d *delivery) attempt(ctx context.Context) error {
 	err := d.send(ctx, d.pending)
 	if err != nil {
 		d.client.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
-		d.pending.keep(d.retry)
+		d.pending = d.pending.only(d.retry)
 	}
 	return err
 }
@@ -95,12 +93,19 @@ func (d *delivery) send(ctx context.Context, p pendingLines) error {
 		d.client.bodyLimit.Store(max(size/2, 1))
 	}
 	err := d.send(ctx, first)
-	if err != nil && !d.partial {
-		// Sending the rest would be in vain, or out of order.
-		d.refuseAll(second, Refusal{Reason: Unavailable, Retryable: true, Detail: err.Error()})
+	if err == nil {
+		return d.send(ctx, second)
+	}
+	// Unless only some partitions have failed, sending the rest would be in vain.
+	held, free := second, pendingLines{}
+	if d.partial {
+		held, free = second.partBy(first.only(d.retry), d.client.config.MeterTag)
+	}
+	d.refuseAll(held, Refusal{Reason: Unavailable, Retryable: true, Detail: err.Error()})
+	if len(free.body) == 0 {
 		return err
 	}
-	return cmp.Or(d.send(ctx, second), err)
+	return cmp.Or(d.send(ctx, free), err)
 }
 
 // staysAfter reports whether a failure leaves the next attempt with the routers that have not failed it.
@@ -166,98 +171,4 @@ func (d *delivery) refuse(p pendingLines, refusal Refusal) {
 	} else {
 		d.result.Refused = append(d.result.Refused, refusal)
 	}
-}
-
-// pendingLines are the lines of a write that have no final outcome yet.
-type pendingLines struct {
-	body []byte
-	// numbers maps each line of body to its line in the caller's. It is nil while they are the same.
-	numbers []int
-}
-
-func (p *pendingLines) original(line int) int {
-	if p.numbers == nil {
-		return line
-	}
-	return p.numbers[line-1]
-}
-
-// halves cuts the lines in two near the middle. It reports false if there is only one.
-func (p *pendingLines) halves() (first, second pendingLines, ok bool) {
-	text := bytes.TrimSuffix(p.body, []byte{'\n'})
-	at := bytes.LastIndexByte(text[:len(text)/2], '\n') + 1
-	if at == 0 {
-		at = bytes.IndexByte(text, '\n') + 1
-	}
-	numbers := make([]int, p.count())
-	for i := range numbers {
-		numbers[i] = p.original(i + 1)
-	}
-	before := bytes.Count(text[:at], []byte{'\n'})
-	return pendingLines{p.body[:at], numbers[:before]}, pendingLines{p.body[at:], numbers[before:]}, at > 0
-}
-
-func (p *pendingLines) count() int {
-	return bytes.Count(bytes.TrimSuffix(p.body, []byte{'\n'}), []byte{'\n'}) + 1
-}
-
-// explainedBy reports whether an answer gives an outcome for each line. One
-// from a proxy, or one that names lines that were never sent, does not.
-func (p *pendingLines) explainedBy(answer *Error) bool {
-	if answer.Status != http.StatusUnprocessableEntity && answer.Status != http.StatusServiceUnavailable {
-		return false
-	}
-	lines := p.count()
-	return len(answer.refused) > 0 && !slices.ContainsFunc(answer.refused, func(r Refusal) bool {
-		return len(r.Lines) > 0 && (slices.Min(r.Lines) < 1 || slices.Max(r.Lines) > lines)
-	})
-}
-
-// keep drops all lines but the refused ones, and preserves their order.
-func (p *pendingLines) keep(retry []Refusal) {
-	var wanted []int
-	for _, refusal := range retry {
-		wanted = append(wanted, refusal.Lines...)
-	}
-	slices.Sort(wanted)
-	wanted = slices.Compact(wanted)
-	kept := pendingLines{numbers: wanted}
-	number := 0
-	for line := range bytes.Lines(p.body) {
-		number++
-		if len(wanted) > 0 && p.original(number) == wanted[0] {
-			kept.body, wanted = append(kept.body, line...), wanted[1:]
-		}
-	}
-	*p = kept
-}
-
-// isPoint reports whether a line is neither blank nor a comment.
-func isPoint(line []byte) bool {
-	for _, c := range line {
-		if c != ' ' && c != '\t' && c != '\r' && c != '\n' {
-			return c != '#'
-		}
-	}
-	return false
-}
-
-func countPoints(body []byte) (n int) {
-	for line := range bytes.Lines(body) {
-		if isPoint(line) {
-			n++
-		}
-	}
-	return n
-}
-
-func pointLines(body []byte) (numbers []int) {
-	number := 0
-	for line := range bytes.Lines(body) {
-		number++
-		if isPoint(line) {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers
 }
