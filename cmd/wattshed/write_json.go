@@ -14,7 +14,7 @@ func (u *upload) readJSON(name string, text io.Reader, out sink) (taken int, _ e
 	if u.onlyColumns {
 		return 0, nil
 	}
-	converter := jsonreading.Converter{MeterTag: u.access.MeterTag, Unit: time.Millisecond}
+	converter := jsonreading.Converter{MeterTag: u.access.MeterTag, Fields: u.csv.options.Fields, Unit: time.Millisecond}
 	if u.cmd.Flags().Changed("precision") {
 		converter.Unit = u.batches.Precision.Unit()
 	}

@@ -10,7 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/veltra-grid/wattshed/internal/data/lineproto"
@@ -24,7 +28,7 @@ var (
 	errNoTime   = errors.New(`a reading needs one "time"`)
 	errTime     = errors.New(`"time" must be a number of whole nanoseconds after 1970, counted in the unit of precision, or an RFC 3339 string`)
 	errName     = errors.New("a field's name must be UTF-8 with no line break, and cannot be empty or end in a backslash")
-	errValue    = errors.New("a value must be a number, or null for none")
+	errValue    = errors.New("a field's value must be a number, or null for none")
 	errLong     = fmt.Errorf("the reading is longer than %d bytes", lineproto.MaxLineLen)
 	errNoValue  = errors.New("the reading has no value")
 )
@@ -35,14 +39,16 @@ var lenient = []jsontext.Options{jsontext.AllowInvalidUTF8(true), jsontext.Allow
 // A Converter keeps its buffers from one text to the next.
 type Converter struct {
 	MeterTag string
+	// Fields are the cluster's.
+	Fields []string
 	// Unit is that of a time which is a number. The lines are stamped in nanoseconds.
 	Unit time.Duration
 
 	source  bytes.Buffer
 	decoder jsontext.Decoder
 	// These are the parts of the present reading, as a line has them.
-	meter, stamp, fields []byte
-	text                 []byte
+	meter, tags, stamp, fields []byte
+	text                       []byte
 	spelling
 }
 
@@ -84,21 +90,6 @@ func (c *Converter) Split(text []byte) (readings [][]byte) {
 	return readings
 }
 
-// Stream passes each reading's line, or the cause to refuse it, to take as soon as that reading is whole. It ends with take's error.
-func (c *Converter) Stream(text io.Reader, take func(line []byte, cause error) error) error {
-	var line []byte
-	return c.each(text, func() error {
-		cause, err := c.read()
-		if err != nil {
-			return err
-		}
-		if line = line[:0]; cause == nil {
-			line = c.appendLine(line)
-		}
-		return take(line, cause)
-	})
-}
-
 // sourceOf returns a reader that the decoder uses in place, with no copy.
 func (c *Converter) sourceOf(text []byte) *bytes.Buffer {
 	c.source = *bytes.NewBuffer(bytes.TrimPrefix(text, []byte("\ufeff")))
@@ -128,10 +119,10 @@ func (c *Converter) read() (cause, err error) {
 	if err != nil || reading[0] != '{' {
 		return errNoObject, err
 	}
-	c.meter, c.stamp, c.fields = c.meter[:0], c.stamp[:0], c.fields[:0]
+	c.meter, c.tags, c.stamp, c.fields = c.meter[:0], c.tags[:0], c.stamp[:0], c.fields[:0]
 	for name, value, rest := nextMember(reading); name != nil; name, value, rest = nextMember(rest) {
 		// No line could hold more, and the buffers stay small.
-		if len(name)+len(c.fields) > lineproto.MaxLineLen || len(value) > lineproto.MaxLineLen {
+		if len(name)+len(c.tags)+len(c.fields) > lineproto.MaxLineLen || len(value) > lineproto.MaxLineLen {
 			return errLong, nil
 		}
 		if cause = c.takeMember(name, value); cause != nil {
@@ -168,17 +159,45 @@ func (c *Converter) takeMember(quoted, value jsontext.Value) error {
 		return c.setTime(value)
 	case kind == 'n':
 		return nil
+	case !plain && (len(name) == 0 || !fitsALine(name)):
+		return errName
 	case kind != '0':
-		return errValue
+		return c.takeTag(name, value)
 	case plain:
 		c.fields = append(append(c.fields, ','), name...)
-	case len(name) == 0 || !fitsALine(name):
-		return errName
 	default:
 		c.fields = appendEscaped(append(c.fields, ','), name)
 	}
 	c.fields = append(append(c.fields, '='), value...)
 	return nil
+}
+
+// takeTag makes a tag of a member that is no number, so the cluster's rules for tags say what becomes of it. Since those may drop
+// it, it refuses what could be a field's value in another form.
+func (c *Converter) takeTag(name []byte, value jsontext.Value) error {
+	isNamed := func(field string) bool { return field == string(name) || strings.HasPrefix(field, string(name)+"_") }
+	if slices.ContainsFunc(c.Fields, isNamed) && !isWord(value) {
+		return errValue
+	}
+	c.tags = append(appendEscaped(append(c.tags, ','), name), '=')
+	text := []byte(value)
+	if value.Kind() == '"' {
+		text, _ = c.unquote(value)
+	}
+	if len(text) == 0 || !utf8.Valid(text) || !fitsALine(text) {
+		text = []byte("?")
+	}
+	c.tags = appendEscaped(c.tags, text)
+	return nil
+}
+
+// isWord reports whether a value is a string that spells no number, with or without a unit.
+func isWord(value jsontext.Value) bool {
+	if value.Kind() != '"' || bytes.ContainsAny(value, "0123456789") {
+		return false
+	}
+	_, err := strconv.ParseFloat(string(value[1:len(value)-1]), 64) // NaN, or an infinity
+	return err != nil
 }
 
 func (c *Converter) setMeter(value jsontext.Value) error {
@@ -202,7 +221,7 @@ func (c *Converter) setMeter(value jsontext.Value) error {
 // appendLine uses the measurement that every cluster takes.
 func (c *Converter) appendLine(dst []byte) []byte {
 	c.prepare()
-	dst = append(append(dst, c.head...), c.meter...)
+	dst = append(append(append(dst, c.head...), c.meter...), c.tags...)
 	dst = append(append(dst, ' '), c.fields[len(","):]...)
 	return append(append(dst, ' '), c.stamp...)
 }

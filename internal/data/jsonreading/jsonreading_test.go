@@ -11,7 +11,7 @@ import (
 // convert gives each line, or the cause of its refusal.
 func convert(text string) (outcomes []string, _ error) {
 	causes := map[int]error{}
-	c := Converter{MeterTag: "meter", Unit: time.Millisecond}
+	c := Converter{MeterTag: "meter", Fields: []string{"load", "status", "current_L1"}, Unit: time.Millisecond}
 	lines, err := c.Append(nil, []byte(text), func(reading int, cause error) { causes[reading] = cause })
 	for line := range strings.Lines(string(lines)) {
 		if cause := causes[len(outcomes)+1]; cause != nil {
@@ -25,12 +25,16 @@ func convert(text string) (outcomes []string, _ error) {
 func TestEachReadingBecomesALineOrIsRefusedByItself(t *testing.T) {
 	const sound, soundLine = `{"meter":"z","time":1,"load":1}`, "_,meter=z load=1 1000000"
 	for reading, want := range map[string]string{
-		`{"meter":"a","time":1798761600001,"voltage":230.10,"load":-2e-3}`: "_,meter=a voltage=230.10,load=-2e-3 1798761600001000000",
-		`{"load":1, "gone":null, "time":"1798761600001", "meter":"007"}`:   "_,meter=007 load=1 1798761600001000000",
-		`{"meter":541448800000000001,"time":1798761600001.25,"load":1}`:    "_,meter=541448800000000001 load=1 1798761600001250000",
-		`{"meter":"a b,c=\u00e9","time":1.7987616E12,"l d":1}`:             `_,meter=a\ b\,c\=é l\ d=1 1798761600000000000`,
-		`{"meter":"a","time":"2027-01-01T01:00:00.5+01:00","load":1}`:      "_,meter=a load=1 1798761600500000000",
+		`{"meter":"a","time":1798761600001,"voltage":230.10,"load":-2e-3}`:    "_,meter=a voltage=230.10,load=-2e-3 1798761600001000000",
+		`{"load":1, "gone":null, "time":"1798761600001", "meter":"007"}`:      "_,meter=007 load=1 1798761600001000000",
+		`{"meter":541448800000000001,"time":1798761600001.25,"load":1}`:       "_,meter=541448800000000001 load=1 1798761600001250000",
+		`{"meter":"a b,c=\u00e9","time":1.7987616E12,"l d":1}`:                `_,meter=a\ b\,c\=é l\ d=1 1798761600000000000`,
+		`{"meter":"a","time":"2027-01-01T01:00:00.5+01:00","load":1}`:         "_,meter=a load=1 1798761600500000000",
+		`{"meter":"a","time":1,"load":1,"status":"o k","fw":"1.2","on":true}`: `_,meter=a,status=o\ k,fw=1.2,on=true load=1 1000000`,
+		`{"meter":"a","time":1,"note":"","at":{"x":1},"b":"\n","load":1}`:     `_,meter=a,note=?,at={"x":1},b=? load=1 1000000`,
 
+		`{"meter":"a","time":1,"load":"1,5 kW"}`: errValue.Error(), `{"meter":"a","time":1,"load":"NaN"}`: errValue.Error(),
+		`{"meter":"a","time":1,"status":true}`: errValue.Error(), `{"meter":"a","time":1,"current":"3"}`: errValue.Error(),
 		`7`: errNoObject.Error(), `[` + sound + `]`: errNoObject.Error(),
 		`{"time":1,"load":1}`: errMeter.Error(), `{"meter":"","time":1,"load":1}`: errMeter.Error(),
 		`{"meter":"a","meter":"b","time":1,"load":1}`: errMeter.Error(), `{"meter":null,"time":1,"load":1}`: errMeter.Error(),

@@ -56,12 +56,12 @@ func (r *Router) Shed(reason point.Outcome, detail string) Result {
 	return Result{Refused: []Refusal{{Reason: reason, Detail: detail}}, GroupsFull: detail == groupsBehind}
 }
 
-// MeterTag returns the cluster's, or "" until the cluster has formed.
-func (r *Router) MeterTag() string {
+// Names returns the cluster's meter tag and fields, or none until the cluster has formed.
+func (r *Router) Names() (meterTag string, fields []string) {
 	if view := r.agent.View(); view.Formed() {
-		return view.Settings.MeterTag
+		return view.Settings.MeterTag, view.Settings.Fields
 	}
-	return ""
+	return "", nil
 }
 
 // CountInvalid counts lines that were refused before they reached the router.

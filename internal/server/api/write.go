@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -126,7 +127,7 @@ func unitOf(query url.Values) (time.Duration, error) {
 
 func unitOfJSON(query url.Values) (time.Duration, error) {
 	for name := range query {
-		if name != "precision" {
+		if name != "precision" && !slices.Contains(credentials, name) {
 			return 0, fmt.Errorf("there is no parameter %.40q; this call takes only precision", name)
 		}
 	}

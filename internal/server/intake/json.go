@@ -15,11 +15,11 @@ import (
 var converters = sync.Pool{New: func() any { return new(jsonreading.Converter) }}
 
 // convert replaces a body of JSON by line protocol, with a line for each reading. So the numbers in an answer are those of the readings.
-func (s *source) convert(meterTag string) *Fault {
+func (s *source) convert(meterTag string, fields []string) *Fault {
 	w := s.write
 	c := converters.Get().(*jsonreading.Converter)
 	defer converters.Put(c)
-	c.MeterTag, c.Unit = meterTag, w.Unit
+	c.MeterTag, c.Fields, c.Unit = meterTag, fields, w.Unit
 	var lines Body
 	var causes []error
 	var err error

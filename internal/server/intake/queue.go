@@ -22,7 +22,7 @@ type Router interface {
 	Prospect() (point.Outcome, string)
 	Shed(reason point.Outcome, detail string) router.Result
 	Confirm(router.Result) router.Result
-	MeterTag() string
+	Names() (meterTag string, fields []string)
 	CountInvalid(lines int)
 }
 
@@ -129,12 +129,13 @@ func (s *source) Unpack(large bool) bool {
 }
 
 func (s *source) unpackJSON() bool {
-	tag, cost := s.router.MeterTag(), jsonCost*int64(len(s.write.Bytes))
+	tag, fields := s.router.Names()
+	cost := jsonCost * int64(len(s.write.Bytes))
 	if tag == "" {
 		s.failure.Result = s.router.Shed(point.SchemeUnsure, router.Unformed)
 		return false
 	}
-	s.failure.Fault = s.convert(tag)
+	s.failure.Fault = s.convert(tag, fields)
 	s.describe(false)
 	s.queued.Cost = max(s.queued.Cost, cost)
 	return s.failure.Fault == nil
