@@ -13,7 +13,10 @@ import (
 // batchBytes is about the size of a request. Routers give way to others with those of over 2 MiB.
 const batchBytes = 1 << 20
 
-// A batch is whole records, as the lines of one request.
+// batchHead is a comment, which keeps a first record that looks compressed from getting the whole request refused.
+const batchHead = "#\n"
+
+// A batch is whole records of one partition, as the lines of one request.
 type batch struct {
 	// json is nil if records hold line protocol.
 	json    *jsonreading.Converter
@@ -32,12 +35,13 @@ type refusal struct {
 	detail string
 	// whole is set if the line stands for a record that could not be read.
 	whole bool
+	// vague is set if the line is invalid, and the detail does not say where.
+	vague bool
 }
 
 // fill makes the batch of the first records, and returns the rest.
 func (b *batch) fill(records []*kgo.Record) (rest []*kgo.Record) {
-	// The comment keeps a first record that looks compressed from getting the whole request refused.
-	b.body, b.lines = append(b.body[:0], "#\n"...), 1
+	b.body, b.lines = append(b.body[:0], batchHead...), 1
 	b.ends, b.refused = b.ends[:0], b.refused[:0]
 	for _, r := range records {
 		if len(b.body) >= batchBytes {
@@ -71,7 +75,7 @@ func (b *batch) addJSON(text []byte) {
 	})
 	if err != nil {
 		b.body = append(b.body[:start], '\n')
-		b.refused = append(b.refused[:refused], refusal{b.lines + 1, client.Invalid, "the record is not JSON: " + err.Error(), true})
+		b.refused = append(b.refused[:refused], refusal{line: b.lines + 1, reason: client.Invalid, detail: "the record is not JSON: " + err.Error(), whole: true})
 	}
 }
 
@@ -125,14 +129,4 @@ func (b *batch) split(text []byte) [][]byte {
 		return b.json.Split(text)
 	}
 	return bytes.Split(withoutMark(text), []byte{'\n'})
-}
-
-// lastOfPartitions returns the newest record of each.
-func (b *batch) lastOfPartitions() (last []*kgo.Record) {
-	for i, r := range b.records {
-		if i+1 == len(b.records) || b.records[i+1].Partition != r.Partition {
-			last = append(last, r)
-		}
-	}
-	return last
 }

@@ -8,9 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,8 +28,10 @@ const (
 	commitEvery = time.Second
 	// sessionTimeout is how long the partitions of a consumer that was killed stay unread.
 	sessionTimeout = 10 * time.Second
-	// askTimeout bounds a question to the brokers, and the last commit.
+	// askTimeout bounds a question to the brokers, and all that follows a stop.
 	askTimeout = 10 * time.Second
+	// fetchWait is how long a fetch waits for records, and so how long a partition that has room again may wait for the next fetch.
+	fetchWait = 500 * time.Millisecond
 )
 
 // Config says what to read, and where to.
@@ -44,7 +49,8 @@ type Config struct {
 	// JSON is set if records hold that, and not line protocol.
 	JSON      bool
 	Precision client.Precision
-	// Parallel is how many requests may be in flight. Those of one partition go one at a time, so its first value for a point stands.
+	// Parallel is how many requests may be in flight, beside as many that have failed before. Those of one partition go one at a
+	// time, so its first value for a point stands.
 	Parallel int
 
 	Log     *slog.Logger
@@ -53,15 +59,25 @@ type Config struct {
 
 type consumer struct {
 	Config
-	kafka    *kgo.Client
-	meterTag string
+	kafka *kgo.Client
+	// hasTopicID is set if the brokers can tell the topic from a later one of its name, as they do from Kafka 2.8 on.
+	hasTopicID bool
+	names      atomic.Pointer[clusterNames] // only for JSON
+	// A request takes one of firstTurns, or one of repeatTurns once it has failed. So lines that wait hold up no other partition.
+	firstTurns, repeatTurns chan struct{}
 	*progress
+}
+
+type clusterNames struct {
+	MeterTag string   `json:"meter_tag"`
+	Fields   []string `json:"fields"`
 }
 
 // Run consumes until the context ends, and then returns nil. It waits out a failure of the brokers or the cluster, and fails on
 // whatever needs an operator.
 func Run(ctx context.Context, config Config) error {
 	c := &consumer{Config: config, progress: newProgress(config.Metrics)}
+	c.firstTurns, c.repeatTurns = make(chan struct{}, c.Parallel), make(chan struct{}, c.Parallel)
 	err := c.prepare(ctx)
 	if err == nil {
 		err = c.consume(ctx)
@@ -79,18 +95,43 @@ func (c *consumer) prepare(ctx context.Context) error {
 		return err
 	}
 	defer admin.Close()
-	if err := c.checkTopics(ctx, admin); err != nil {
-		return err
+	for err = c.checkTopics(ctx, admin); isAway(err) && ctx.Err() == nil; err = c.checkTopics(ctx, admin) {
+		c.Log.Warn("waiting for the brokers", "error", err)
+		pause(ctx)
 	}
+	if err != nil {
+		return fmt.Errorf("%v", err) //nolint:errorlint // The cluster is not the cause.
+	}
+	return c.insist(ctx, func() error { return c.learnNames(ctx) })
+}
+
+// isAway reports whether no broker has answered at all.
+func isAway(err error) bool {
+	failure, isNetwork := errors.AsType[*net.OpError](err)
+	return isNetwork && (failure.Op == "dial" || failure.Timeout()) || errors.Is(err, context.DeadlineExceeded)
+}
+
+func (c *consumer) learnNames(ctx context.Context) error {
 	if !c.JSON {
 		return nil
 	}
-	var names struct {
-		MeterTag string `json:"meter_tag"`
+	names := new(clusterNames)
+	err := c.API.Call(ctx, "GET", "/v1/fields", nil, names)
+	if err == nil {
+		c.names.Store(names)
 	}
-	err = c.insist(ctx, func() error { return c.API.Call(ctx, "GET", "/v1/fields", nil, &names) })
-	c.meterTag = names.MeterTag
 	return err
+}
+
+// followNames learns of the fields that are added while the consumer runs. It keeps the last ones while the cluster is away.
+func (c *consumer) followNames(ctx context.Context) {
+	for due := time.Tick(reportEvery); ctx.Err() == nil; {
+		select {
+		case <-due:
+			_ = c.learnNames(ctx)
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (c *consumer) checkTopics(ctx context.Context, admin *kadm.Client) error {
@@ -99,13 +140,14 @@ func (c *consumer) checkTopics(ctx context.Context, admin *kadm.Client) error {
 	names := slices.DeleteFunc([]string{c.Topic, c.DeadLetter}, func(name string) bool { return name == "" })
 	topics, err := admin.ListTopics(ctx, names...)
 	if err != nil {
-		return fmt.Errorf("the brokers cannot be asked; check --brokers, and their TLS and SASL: %v", err) //nolint:errorlint // The cluster is not the cause.
+		return fmt.Errorf("the brokers cannot be asked; check --brokers, and their TLS and SASL: %w", err)
 	}
 	for _, name := range names {
 		if err := topics[name].Err; err != nil {
 			return fmt.Errorf("topic %q cannot be used: %w", name, err)
 		}
 	}
+	c.hasTopicID = topics[c.Topic].ID != kadm.TopicID{}
 	c.warnOfUnknownStarts(ctx, admin)
 	return nil
 }
@@ -117,11 +159,12 @@ func (c *consumer) options() []kgo.Opt {
 	}
 	return append(slices.Clone(c.Brokers),
 		kgo.ConsumeTopics(c.Topic), kgo.ConsumerGroup(c.Group), kgo.SessionTimeout(sessionTimeout),
-		kgo.ConsumeResetOffset(reset), kgo.WithHooks(new(fetchSizer)),
+		kgo.ConsumeResetOffset(reset), kgo.WithHooks(new(fetchSizer)), kgo.FetchMaxWait(fetchWait),
 		// A transaction ends in a control record. Passing it lets the offset reach the end of the partition.
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
 		kgo.AutoCommitMarks(), kgo.AutoCommitInterval(commitEvery),
-		kgo.DefaultProduceTopic(c.DeadLetter), kgo.DisableClientMetrics(),
+		kgo.DefaultProduceTopic(c.DeadLetter), kgo.RecordPartitioner(bySource), kgo.ProducerBatchMaxBytes(letterBatchBytes),
+		kgo.AllowIdempotentProduceCancellation(), kgo.DisableClientMetrics(),
 	)
 }
 
@@ -129,74 +172,87 @@ func (c *consumer) consume(ctx context.Context) (err error) {
 	if c.kafka, err = kgo.NewClient(c.options()...); err != nil {
 		return err
 	}
-	defer c.leave(ctx)
 	ctx, stop := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
-	lanes := make([]chan []*kgo.Record, c.Parallel)
-	for i := range lanes {
-		lanes[i] = make(chan []*kgo.Record, 1)
-		running.Go(func() { stop(c.carry(ctx, lanes[i])) })
-	}
-	running.Go(func() { c.report(ctx) })
+	running.Go(func() { stop(c.report(ctx)) })
+	running.Go(func() { c.followNames(ctx) })
 	c.Log.Info("consuming", "topic", c.Topic, "group", c.Group)
-	stop(c.deal(ctx, lanes))
-	running.Wait()
+	stop(c.deal(ctx, &lanes{kafka: c.kafka, start: func(job func()) { running.Go(job) }, carry: func(lane <-chan []*kgo.Record) { stop(c.carry(ctx, lane)) }}))
+
+	// Some calls of the library outlast their contexts while the brokers hang. To abandon them loses nothing, as a kill does not.
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+	defer cancel()
+	left := make(chan error, 1)
+	go func() {
+		running.Wait()
+		left <- c.leave(last)
+	}()
+	select {
+	case err = <-left:
+	case <-last.Done():
+		err = last.Err()
+	}
+	if err != nil {
+		c.Log.Warn("the last offsets may not be committed, so some records will be read again", "error", err)
+	}
+	c.logTotals(c.Log, "stopped")
 	return context.Cause(ctx)
 }
 
-func (c *consumer) leave(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
-	defer cancel()
-	if err := errors.Join(c.kafka.CommitMarkedOffsets(ctx), c.kafka.LeaveGroupContext(ctx)); err != nil {
-		c.Log.Warn("the last offsets may not be committed, so some records will be read again", "error", err)
-	}
-	c.kafka.Close()
-	c.logTotals(c.Log, "stopped")
+func (c *consumer) leave(ctx context.Context) error {
+	defer c.kafka.Close()
+	return errors.Join(c.kafka.CommitMarkedOffsets(ctx), c.acceptExpiry(ctx), c.kafka.LeaveGroupContext(ctx))
 }
 
-// deal passes each partition's records to one lane, and so in their order.
-func (c *consumer) deal(ctx context.Context, lanes []chan []*kgo.Record) error {
+// deal passes each partition's records to its lane.
+func (c *consumer) deal(ctx context.Context, to *lanes) error {
 	for {
 		fetches := c.kafka.PollFetches(ctx)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		for _, failure := range fetches.Errors() {
-			if err := c.judge(failure); err != nil {
+			if err := c.judge(ctx, failure); err != nil {
 				return err
 			}
 		}
-		shares := make([][]*kgo.Record, len(lanes))
-		fetches.EachPartition(func(p kgo.FetchTopicPartition) {
-			lane := int(p.Partition) % len(lanes)
-			if len(p.Records) > 0 {
-				shares[lane] = append(shares[lane], p.Records...)
-			}
-		})
-		for i, share := range shares {
-			if len(share) == 0 {
-				continue
-			}
-			select {
-			case lanes[i] <- share:
-			case <-ctx.Done():
+		if !c.hasTopicID && !fetches.Empty() {
+			if err := c.awaitSameTopic(ctx); err != nil {
+				return err
 			}
 		}
+		to.deal(ctx, fetches)
 	}
 }
 
-// judge returns an error for a failure that needs an operator, and logs any other.
-func (c *consumer) judge(failure kgo.FetchError) error {
+// judge logs a failure that is known to pass, and returns an error for any other.
+func (c *consumer) judge(ctx context.Context, failure kgo.FetchError) error {
 	is := func(cause *kerr.Error) bool { return errors.Is(failure.Err, cause) }
+	truncation, truncated := errors.AsType[*kgo.ErrDataLoss](failure.Err)
 	switch {
-	case is(kerr.OffsetOutOfRange):
+	case truncated && c.AcceptLoss:
+		return c.goOnFrom(ctx, map[int32]kgo.EpochOffset{failure.Partition: {Epoch: -1, Offset: truncation.ResetTo}})
+	case truncated, is(kerr.OffsetOutOfRange):
 		return fmt.Errorf("the offset of group %q in partition %d of %q is no longer in the topic, so records may have gone unread; "+
-			"have their readings sent again, and run once with --accept-loss to go on from the oldest record", c.Group, failure.Partition, failure.Topic)
+			"have their readings sent again, and run once with --accept-loss to go on with the records that are left", c.Group, failure.Partition, failure.Topic)
 	case is(kerr.UnknownTopicID):
 		return fmt.Errorf("topic %q has been deleted, and its offsets with it: %w", c.Topic, failure.Err)
 	case slices.ContainsFunc([]*kerr.Error{kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.SaslAuthenticationFailed}, is):
 		return fmt.Errorf("the brokers refuse this consumer: %w", failure.Err)
+	case !passes(failure.Err):
+		return fmt.Errorf("topic %q cannot be read on, at partition %d: %v", c.Topic, failure.Partition, failure.Err) //nolint:errorlint // The cluster is not the cause.
 	}
 	c.Log.Warn("a fetch has failed, and will be repeated", "partition", failure.Partition, "error", failure.Err)
 	return nil
+}
+
+// passes reports whether the library gets over a failure by itself, with no record left out.
+func passes(err error) bool {
+	if answer, isAnswer := errors.AsType[*kerr.Error](err); isAnswer {
+		rejoins := []*kerr.Error{kerr.UnknownMemberID, kerr.IllegalGeneration, kerr.RebalanceInProgress, kerr.FencedMemberEpoch, kerr.StaleMemberEpoch}
+		return answer.Retriable && answer != kerr.CorruptMessage || slices.Contains(rejoins, answer)
+	}
+	_, isSession := errors.AsType[*kgo.ErrGroupSession](err)
+	_, isNetwork := errors.AsType[net.Error](err)
+	return isSession || isNetwork || errors.Is(err, io.EOF) || kgo.IsRetryableBrokerErr(err)
 }

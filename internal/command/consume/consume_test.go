@@ -48,7 +48,7 @@ func TestOnlyLinesWithNoOutcomeAreSentAgain(t *testing.T) {
 	for _, l := range b.letters() {
 		got = append(got, fmt.Sprintf("%s %d %s %s", l.reason, l.number, l.text, l.detail))
 	}
-	if want := "invalid 2 bad a line: bad|conflict 1 waits "; strings.Join(got, "|") != want || c.stored.Load() != 1 {
+	if want := "invalid 2 bad bad|conflict 1 waits "; strings.Join(got, "|") != want || c.stored.Load() != 1 {
 		t.Errorf("%d were stored, and the letters are %q", c.stored.Load(), got)
 	}
 }

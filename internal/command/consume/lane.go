@@ -5,8 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
-	"strconv"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -15,40 +14,50 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/jsonreading"
 )
 
-const (
-	retryPause = time.Second
-	// maxLetterBytes cuts a dead letter to a size that any topic takes. It is well above the longest line that a cluster stores.
-	maxLetterBytes = 256 << 10
-	// loggedLetters is how many of one request's refusals the log quotes.
-	loggedLetters = 3
-)
+const retryPause = time.Second
 
-// carry settles a lane's records in order, until it fails or the context ends.
-func (c *consumer) carry(ctx context.Context, lane <-chan []*kgo.Record) error {
-	var b batch
-	precision := c.Precision
-	if c.JSON {
-		b.json = &jsonreading.Converter{MeterTag: c.meterTag, Unit: c.Precision.Unit()}
-		precision = client.Nanoseconds
-	}
-	for {
-		var records []*kgo.Record
+// batches keeps the buffers of idle partitions from adding up.
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// carry settles a partition's records in order, until it fails or the context ends.
+func (c *consumer) carry(ctx context.Context, lane <-chan []*kgo.Record) (err error) {
+	for err == nil {
 		select {
-		case records = <-lane:
+		case records := <-lane:
+			for len(records) > 0 && err == nil {
+				records, err = c.settle(ctx, records)
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		for len(records) > 0 {
-			records = b.fill(records)
-			if err := c.insist(ctx, func() error { return c.store(ctx, &b, precision) }); err != nil {
-				return err
-			}
-			if err := c.bury(ctx, b.letters()); err != nil {
-				return err
-			}
-			c.kafka.MarkCommitRecords(b.lastOfPartitions()...)
-		}
 	}
+	return err
+}
+
+// settle stores the first records or puts their refusals on record, and returns the rest.
+func (c *consumer) settle(ctx context.Context, records []*kgo.Record) (rest []*kgo.Record, _ error) {
+	b, precision, turns := batches.Get().(*batch), c.Precision, c.firstTurns
+	if b.json = nil; c.JSON {
+		names := c.names.Load()
+		b.json, precision = &jsonreading.Converter{MeterTag: names.MeterTag, Fields: names.Fields, Unit: c.Precision.Unit()}, client.Nanoseconds
+	}
+	rest = b.fill(records)
+	err := c.insist(ctx, func() error {
+		turn := turns
+		turns = c.repeatTurns
+		turn <- struct{}{} // Those who have the turns end with the context.
+		defer func() { <-turn }()
+		return c.store(ctx, b, precision)
+	})
+	if err == nil {
+		err = c.bury(ctx, b.letters())
+	}
+	if err == nil {
+		c.kafka.MarkCommitRecords(b.records[len(b.records)-1])
+		b.records = nil
+		batches.Put(b)
+	}
+	return rest, err
 }
 
 // insist repeats a call to the cluster until it succeeds. Nothing is dropped for a wrong token either, but that needs an operator.
@@ -62,65 +71,36 @@ func (c *consumer) insist(ctx context.Context, call func() error) error {
 			return fmt.Errorf("the cluster refuses this consumer's token: %w", err)
 		}
 		c.Log.Warn("waiting for the cluster", "error", err)
-		select {
-		case <-time.After(retryPause):
-		case <-ctx.Done():
-		}
+		pause(ctx)
 	}
 }
 
-// lineNumber is how a refusal's detail names a line of the request, which would mean nothing beside a record.
-var lineNumber = regexp.MustCompile(`(^|\. )line \d+`)
+func pause(ctx context.Context) {
+	select {
+	case <-time.After(retryPause):
+	case <-ctx.Done():
+	}
+}
 
 // store sends a batch. If that fails, the batch keeps only the lines that have no outcome yet.
 func (c *consumer) store(ctx context.Context, b *batch, precision client.Precision) error {
 	result, err := c.API.WriteLines(ctx, b.body, precision)
 	c.stored.Add(int64(result.Accepted))
 	var pending []int
+	var refused []refusal
 	for _, r := range result.Refused {
 		if r.Retryable {
 			pending = append(pending, r.Lines...)
-			continue
-		}
-		detail := lineNumber.ReplaceAllString(r.Detail, "${1}a line")
-		for _, line := range r.Lines {
-			b.refused = append(b.refused, refusal{line: line, reason: r.Reason, detail: detail})
+		} else {
+			refused = append(refused, refusalsOf(r)...)
 		}
 	}
+	if err == nil {
+		refused = c.askCauses(ctx, b.body, precision, refused)
+	}
+	b.refused = append(b.refused, refused...)
 	if err != nil || len(result.Retried) > 0 {
 		b.keepOnly(pending)
 	}
 	return err
-}
-
-// bury puts refusals on record.
-func (c *consumer) bury(ctx context.Context, letters []letter) error {
-	var records []*kgo.Record
-	for i, l := range letters {
-		if c.DeadLetter != "" {
-			records = append(records, l.asRecord())
-		} else if i < loggedLetters {
-			c.Log.Warn("refused for good", "partition", l.record.Partition, "offset", l.record.Offset, "line", l.number,
-				"reason", l.reason, "detail", l.detail, "text", fmt.Sprintf("%.200s", l.text), "in_this_request", len(letters))
-		}
-	}
-	if err := c.kafka.ProduceSync(ctx, records...).FirstErr(); err != nil {
-		return fmt.Errorf("refused lines cannot be put in topic %q, so their offsets stay uncommitted: %w", c.DeadLetter, err)
-	}
-	for _, l := range letters {
-		c.countRefused(l.reason)
-	}
-	return nil
-}
-
-func (l letter) asRecord() *kgo.Record {
-	cut := func(text []byte) []byte { return text[:min(len(text), maxLetterBytes)] }
-	r := &kgo.Record{Key: cut(l.record.Key), Value: cut(l.text)}
-	for _, header := range [][2]string{
-		{"reason", string(l.reason)}, {"detail", l.detail}, {"topic", l.record.Topic}, {"partition", strconv.Itoa(int(l.record.Partition))},
-		{"offset", strconv.FormatInt(l.record.Offset, 10)}, {"line", strconv.Itoa(l.number)},
-	} {
-		r.Headers = append(r.Headers, kgo.RecordHeader{Key: "wattshed-" + header[0], Value: []byte(header[1])})
-	}
-	return r
 }

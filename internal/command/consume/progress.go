@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/veltra-grid/wattshed/client"
 )
@@ -44,9 +43,14 @@ func (p *progress) logTotals(log *slog.Logger, message string) {
 	log.Info(message, "stored", p.stored.Load(), "refused", p.refused.Load())
 }
 
-// report asks the brokers for the lag, since a consumer that waits for the cluster fetches nothing that would show it.
-func (c *consumer) report(ctx context.Context) {
+// report asks the brokers for the lag, since a consumer that waits for the cluster fetches nothing that would show it. It also looks
+// for what has changed meanwhile, and fails if that needs an operator.
+func (c *consumer) report(ctx context.Context) error {
 	for admin, due := kadm.NewClient(c.kafka), time.Tick(reportEvery); ctx.Err() == nil; {
+		if err := c.checkSameTopic(ctx); errors.Is(err, errOffsetsGone) {
+			return err
+		}
+		_ = c.acceptExpiry(ctx) // The next round tries again, and so does the last commit.
 		if lag, err := c.askLag(ctx, admin); err == nil {
 			c.lag.Set(float64(lag))
 			c.logTotals(c.Log.With("lag", lag), "progress")
@@ -59,6 +63,7 @@ func (c *consumer) report(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+	return ctx.Err()
 }
 
 func (c *consumer) askLag(ctx context.Context, admin *kadm.Client) (lag int64, _ error) {
@@ -68,7 +73,7 @@ func (c *consumer) askLag(ctx context.Context, admin *kadm.Client) (lag int64, _
 	if err != nil {
 		return 0, err
 	}
-	ends, err := admin.ListCommittedOffsets(ctx, c.Topic)
+	ends, err := admin.ListEndOffsets(ctx, c.Topic) // Records behind an open transaction wait too.
 	if err != nil {
 		return 0, err
 	}
@@ -76,28 +81,4 @@ func (c *consumer) askLag(ctx context.Context, admin *kadm.Client) (lag int64, _
 		lag += max(0, end.Offset-max(starts[partition].Offset, committed[partition].At))
 	}
 	return lag, ends.Error()
-}
-
-// askStarts returns, by partition, the topic's oldest offsets and those that the group has committed.
-func (c *consumer) askStarts(ctx context.Context, admin *kadm.Client) (map[int32]kadm.ListedOffset, map[int32]kadm.OffsetResponse, error) {
-	starts, err := admin.ListStartOffsets(ctx, c.Topic)
-	if err != nil {
-		return nil, nil, err
-	}
-	committed, err := admin.FetchOffsets(ctx, c.Group)
-	if errors.Is(err, kerr.GroupIDNotFound) {
-		err = nil // It has yet to commit any.
-	}
-	return starts[c.Topic], committed[c.Topic], errors.Join(err, starts.Error())
-}
-
-// warnOfUnknownStarts is for a group that is new, or whose offsets the brokers have forgotten. Nothing tells those two apart.
-func (c *consumer) warnOfUnknownStarts(ctx context.Context, admin *kadm.Client) {
-	starts, committed, err := c.askStarts(ctx, admin)
-	for partition, start := range starts {
-		if offset, known := committed[partition]; err == nil && start.Offset > 0 && (!known || offset.At < 0) {
-			c.Log.Warn("the group has no offset, and earlier records have left the topic; if it is not new, they may have gone unread",
-				"partition", partition, "oldest", start.Offset)
-		}
-	}
 }

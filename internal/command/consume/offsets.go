@@ -1,0 +1,102 @@
+package consume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+var errOffsetsGone = errors.New("the brokers have forgotten the group's offsets, as they do when a topic is deleted")
+
+// checkSameTopic fails with errOffsetsGone if the consumer's places may be those of an earlier topic of this name.
+func (c *consumer) checkSameTopic(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	own := c.kafka.CommittedOffsets()[c.Topic]
+	known, err := c.askCommitted(ctx, kadm.NewClient(c.kafka))
+	for partition, place := range own {
+		if offset, has := known[partition]; err == nil && place.Offset > 0 && (!has || offset.At < 0) {
+			return fmt.Errorf("topic %q: %w; a new start reads it from the oldest record", c.Topic, errOffsetsGone)
+		}
+	}
+	return err
+}
+
+// awaitSameTopic is checkSameTopic, and waits for an answer.
+func (c *consumer) awaitSameTopic(ctx context.Context) error {
+	for {
+		err := c.checkSameTopic(ctx)
+		if err == nil || errors.Is(err, errOffsetsGone) || ctx.Err() != nil {
+			return err
+		}
+		c.Log.Warn("waiting for the brokers", "error", err)
+		pause(ctx)
+	}
+}
+
+// acceptExpiry commits the oldest offset in place of each that has left the topic, if that loss is accepted. The library only moves its
+// place, so a partition that gets no new record would stop the next start again.
+func (c *consumer) acceptExpiry(ctx context.Context) error {
+	if !c.AcceptLoss {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	starts, committed, err := c.askStarts(ctx, kadm.NewClient(c.kafka))
+	places := map[int32]kgo.EpochOffset{}
+	for partition, offset := range committed {
+		if oldest := starts[partition].Offset; offset.At >= 0 && offset.At < oldest {
+			places[partition] = kgo.EpochOffset{Epoch: -1, Offset: oldest}
+		}
+	}
+	if err != nil || len(places) == 0 {
+		return err
+	}
+	return c.goOnFrom(ctx, places)
+}
+
+// goOnFrom commits the places that follow accepted losses.
+func (c *consumer) goOnFrom(ctx context.Context, places map[int32]kgo.EpochOffset) (err error) {
+	for partition, place := range places {
+		c.Log.Warn("records may have gone unread, and that loss is accepted", "partition", partition, "going_on_from", place.Offset)
+	}
+	c.kafka.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{c.Topic: places},
+		func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, _ *kmsg.OffsetCommitResponse, failure error) {
+			err = failure
+		})
+	return err
+}
+
+func (c *consumer) askCommitted(ctx context.Context, admin *kadm.Client) (map[int32]kadm.OffsetResponse, error) {
+	committed, err := admin.FetchOffsets(ctx, c.Group)
+	if errors.Is(err, kerr.GroupIDNotFound) {
+		return nil, nil // It has yet to commit any.
+	}
+	return committed[c.Topic], errors.Join(err, committed.Error())
+}
+
+// askStarts returns, by partition, the topic's oldest offsets and those that the group has committed.
+func (c *consumer) askStarts(ctx context.Context, admin *kadm.Client) (map[int32]kadm.ListedOffset, map[int32]kadm.OffsetResponse, error) {
+	starts, err := admin.ListStartOffsets(ctx, c.Topic)
+	if err != nil {
+		return nil, nil, err
+	}
+	committed, err := c.askCommitted(ctx, admin)
+	return starts[c.Topic], committed, errors.Join(err, starts.Error())
+}
+
+// warnOfUnknownStarts is for a group that is new, or whose offsets the brokers have forgotten. Nothing tells those two apart.
+func (c *consumer) warnOfUnknownStarts(ctx context.Context, admin *kadm.Client) {
+	starts, committed, err := c.askStarts(ctx, admin)
+	for partition, start := range starts {
+		if offset, known := committed[partition]; err == nil && start.Offset > 0 && (!known || offset.At < 0) {
+			c.Log.Warn("the group has no offset, and earlier records have left the topic; if it is not new, they may have gone unread",
+				"partition", partition, "oldest", start.Offset)
+		}
+	}
+}
