@@ -201,7 +201,7 @@ func (c *consumer) consume(ctx context.Context) (err error) {
 
 func (c *consumer) leave(ctx context.Context) error {
 	defer c.kafka.Close()
-	return errors.Join(c.kafka.CommitMarkedOffsets(ctx), c.acceptExpiry(ctx), c.kafka.LeaveGroupContext(ctx))
+	return errors.Join(c.acceptExpiry(ctx), c.kafka.CommitMarkedOffsets(ctx), c.kafka.LeaveGroupContext(ctx))
 }
 
 // deal passes each partition's records to its lane.
@@ -212,7 +212,7 @@ func (c *consumer) deal(ctx context.Context, to *lanes) error {
 			return ctx.Err()
 		}
 		for _, failure := range fetches.Errors() {
-			if err := c.judge(ctx, failure); err != nil {
+			if err := c.judge(failure); err != nil {
 				return err
 			}
 		}
@@ -226,12 +226,15 @@ func (c *consumer) deal(ctx context.Context, to *lanes) error {
 }
 
 // judge logs a failure that is known to pass, and returns an error for any other.
-func (c *consumer) judge(ctx context.Context, failure kgo.FetchError) error {
+func (c *consumer) judge(failure kgo.FetchError) error {
 	is := func(cause *kerr.Error) bool { return errors.Is(failure.Err, cause) }
 	truncation, truncated := errors.AsType[*kgo.ErrDataLoss](failure.Err)
 	switch {
 	case truncated && c.AcceptLoss:
-		return c.goOnFrom(ctx, map[int32]kgo.EpochOffset{failure.Partition: {Epoch: -1, Offset: truncation.ResetTo}})
+		// The library has gone there already, but would commit the former place until it has read a record.
+		c.warnOfLoss(failure.Partition, truncation.ResetTo)
+		c.kafka.SetOffsets(map[string]map[int32]kgo.EpochOffset{c.Topic: {failure.Partition: {Epoch: -1, Offset: truncation.ResetTo}}})
+		return nil
 	case truncated, is(kerr.OffsetOutOfRange):
 		return fmt.Errorf("the offset of group %q in partition %d of %q is no longer in the topic, so records may have gone unread; "+
 			"have their readings sent again, and run once with --accept-loss to go on with the records that are left", c.Group, failure.Partition, failure.Topic)

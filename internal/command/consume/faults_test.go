@@ -237,7 +237,7 @@ func TestOnlyAFailureThatIsKnownToPassIsWaitedOut(t *testing.T) {
 		&kgo.ErrGroupSession{Err: kerr.UnknownMemberID}: true, &kgo.ErrGroupSession{Err: io.EOF}: true, kerr.NotLeaderForPartition: true,
 		&net.OpError{Op: "dial", Err: errors.New("refused")}: true,
 	} {
-		if err := c.judge(t.Context(), kgo.FetchError{Err: failure}); (err == nil) != passing {
+		if err := c.judge(kgo.FetchError{Err: failure}); (err == nil) != passing {
 			t.Errorf("%v gives %v", failure, err)
 		}
 	}
@@ -252,8 +252,12 @@ func TestAnAcceptedLossIsCommittedForAnIdlePartition(t *testing.T) {
 	r.publish(0, "expires")
 	must(0, r.broker.DeleteRecords("meters", 0, 2))
 	r.config.AcceptLoss = true
-	r.start()
-	r.awaitCommitted(0, 2)
+	stop, _ = r.start()
+	r.publish(1, "other")
+	r.awaitCommitted(1, 1)
+	if must(0, stop()); r.committed(0) != 2 {
+		t.Errorf("the offset is %d", r.committed(0))
+	}
 }
 
 func TestRecordsBehindAnOpenTransactionCountAsLag(t *testing.T) {

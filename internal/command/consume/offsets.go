@@ -8,7 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 var errOffsetsGone = errors.New("the brokers have forgotten the group's offsets, as they do when a topic is deleted")
@@ -39,7 +38,7 @@ func (c *consumer) awaitSameTopic(ctx context.Context) error {
 	}
 }
 
-// acceptExpiry commits the oldest offset in place of each that has left the topic, if that loss is accepted. The library only moves its
+// acceptExpiry has the oldest offset committed in place of each that has left the topic, if that loss is accepted. The library only moves its
 // place, so a partition that gets no new record would stop the next start again.
 func (c *consumer) acceptExpiry(ctx context.Context) error {
 	if !c.AcceptLoss {
@@ -48,28 +47,22 @@ func (c *consumer) acceptExpiry(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	starts, committed, err := c.askStarts(ctx, kadm.NewClient(c.kafka))
-	places := map[int32]kgo.EpochOffset{}
-	for partition, offset := range committed {
-		if oldest := starts[partition].Offset; offset.At >= 0 && offset.At < oldest {
-			places[partition] = kgo.EpochOffset{Epoch: -1, Offset: oldest}
-		}
-	}
-	if err != nil || len(places) == 0 {
+	if err != nil {
 		return err
 	}
-	return c.goOnFrom(ctx, places)
+	places := map[int32]kgo.EpochOffset{}
+	for partition, offset := range committed {
+		if oldest := starts[partition]; offset.At >= 0 && offset.At < oldest.Offset {
+			c.warnOfLoss(partition, oldest.Offset)
+			places[partition] = kgo.EpochOffset{Epoch: max(oldest.LeaderEpoch, offset.LeaderEpoch), Offset: oldest.Offset}
+		}
+	}
+	c.kafka.MarkCommitOffsets(map[string]map[int32]kgo.EpochOffset{c.Topic: places})
+	return nil
 }
 
-// goOnFrom commits the places that follow accepted losses.
-func (c *consumer) goOnFrom(ctx context.Context, places map[int32]kgo.EpochOffset) (err error) {
-	for partition, place := range places {
-		c.Log.Warn("records may have gone unread, and that loss is accepted", "partition", partition, "going_on_from", place.Offset)
-	}
-	c.kafka.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{c.Topic: places},
-		func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, _ *kmsg.OffsetCommitResponse, failure error) {
-			err = failure
-		})
-	return err
+func (c *consumer) warnOfLoss(partition int32, next int64) {
+	c.Log.Warn("records may have gone unread, and that loss is accepted", "partition", partition, "going_on_from", next)
 }
 
 func (c *consumer) askCommitted(ctx context.Context, admin *kadm.Client) (map[int32]kadm.OffsetResponse, error) {
