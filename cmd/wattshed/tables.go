@@ -33,6 +33,7 @@ func addTableFlags(cmd *cobra.Command, columnHelp, replaceHelp string) *tableFil
 	table, flags := &f.csv.options, cmd.Flags()
 	flags.StringVar(&f.csv.zone, "tz", "", "`zone` of times that have no offset, such as UTC or Europe/Paris")
 	flags.StringVar((*string)(&table.DateOrder), "date-order", "", "dmy, mdy or ymd, if no date in the file shows which")
+	flags.StringVar((*string)(&table.Dash), "dash", "", "period or offset, if no time in the file shows which 04:00-05:00 is")
 	flags.Var(&table.TimeFormat, "time-format", "a layout such as %Y%m%d%H, or what the times count: unix, excel and so on")
 	flags.StringVar(&f.csv.decimal, "decimal", "", "the decimal `mark`, . or , if no number in the file shows which")
 	flags.StringToStringVar(&table.Columns, "column", nil, columnHelp)

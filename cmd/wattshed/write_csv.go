@@ -33,7 +33,7 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	o := &f.options
 	f.set.StringVar(&o.Meter, "meter", "", "CSV: the `id` of every row, if no column has it")
 	f.set.StringToStringVar(&o.Columns, "column", nil, "CSV: `role=NAME` pairs that give the column of meter, time, date or a field, by name or by position from 1; or of field and value, if each row names its field")
-	f.set.StringSliceVar(&o.Ignore, "ignore", nil, "CSV: `names` or positions of columns to leave out; any other must be imported, or constant for each meter")
+	f.set.StringSliceVar(&o.Ignore, "ignore", nil, "CSV: `names` or positions of columns to leave out; any other must be imported, or the same in every row")
 	f.set.StringVar(&f.zone, "tz", "", "CSV: `zone` of times that have no offset, such as UTC or Europe/Paris")
 	f.set.StringVar((*string)(&o.DateOrder), "date-order", "", "CSV: dmy, mdy or ymd, if no date in the file shows which")
 	f.set.Var(&o.TimeFormat, "time-format", "CSV: a layout such as %Y%m%d%H, or what the times count: unix, seconds, milliseconds, minutes, excel and so on")

@@ -47,10 +47,9 @@ func (r *Reader) sample(first []string) []string {
 // timeHints are the columns that are left out, and say how a time is meant.
 type timeHints struct{ halves, offsets []int }
 
-// surveyTimes finds those columns in a sample. It fails if the times are all midnight, and another column has the time of day.
-func (r *Reader) surveyTimes(first []string) error {
-	h := &r.header
-	for _, column := range h.unexplained(len(first)) {
+// findTimeHints finds those columns in a sample.
+func (r *Reader) findTimeHints(first []string) {
+	for _, column := range r.header.unexplained(len(first)) {
 		switch cell := first[column]; {
 		case halfOfDay.MatchString(cell):
 			if r.holdsOnly(column, halfOfDay.MatchString) {
@@ -58,7 +57,18 @@ func (r *Reader) surveyTimes(first []string) error {
 			}
 		case r.holdsZones(column, cell):
 			r.timeHints.offsets = append(r.timeHints.offsets, column)
-		case !r.times.stated && (clockAlone.MatchString(cell) || isNamed(h.names[column], clockNames)) && r.holdsTheClock(column, first):
+		}
+	}
+}
+
+// surveyTimes is findTimeHints, and fails if the times are all midnight while another column has the time of day.
+func (r *Reader) surveyTimes(first []string) error {
+	r.findTimeHints(first)
+	h := &r.header
+	for _, column := range h.unexplained(len(first)) {
+		cell := first[column]
+		isHint := halfOfDay.MatchString(cell) || slices.Contains(r.timeHints.offsets, column)
+		if !isHint && !r.times.stated && (clockAlone.MatchString(cell) || isNamed(h.names[column], clockNames)) && r.holdsTheClock(column, first) {
 			return fmt.Errorf("line %d: the times are all midnight, but column %d, %q, has %s; name that column with --column time=NAME,date=NAME, or give --time-format",
 				r.peek(0).line, column+1, h.names[column], cell)
 		}

@@ -19,18 +19,38 @@ type exchangeCopy struct {
 	header labels.ExchangeHeader
 }
 
-// CopyExchanges is CopyLabels for a table of exchanges. Columns may name any of its five. It leaves out all others.
+var atNames = slices.Concat([]string{"at"}, usualNames["time"], usualNames["date"])
+
+// CopyExchanges is CopyLabels for a table of exchanges. Columns may name any of its five, and a "date" for times of day. It leaves out all others.
 func CopyExchanges(out io.Writer, text io.Reader, options Options) error {
 	c := &exchangeCopy{tableCopy: newTableCopy(out, text, options)}
 	roles := map[string][]string{
-		"meter": usualNames["meter"], "field": usualNames["field"], "at": slices.Concat([]string{"at"}, usualNames["time"], usualNames["date"]),
+		"meter": usualNames["meter"], "field": usualNames["field"], "at": atNames, "date": {},
 		"final": {"final", "final_reading"}, "initial": {"initial", "initial_reading"},
 	}
 	if err := c.findHeader(roles, options.Columns, strings.Join(labels.ExchangeColumns, ","), c.parseHeader); err != nil {
 		return err
 	}
-	c.times.head(c.names[c.header.At], options.Columns)
+	c.findTimes(options.Columns)
 	return c.copyRows(labels.ExchangeColumns, c.convert, labels.ErrInvalidExchanges)
+}
+
+// findTimes finds the date that may go with a time of day, and the columns that could be the time as well as the one that is taken.
+func (c *exchangeCopy) findTimes(given map[string]string) {
+	h, dateNames := &c.header, usualNames["date"]
+	if given["date"] != "" {
+		dateNames = []string{given["date"]}
+	}
+	date, chosen := indexOfName(c.names, dateNames), given["at"] != "" || sameName(c.names[h.At], "at")
+	for column, name := range c.names {
+		if !chosen && column != h.At && (given["date"] != noColumn || !isNamed(name, usualNames["date"])) && indexOfName([]string{name}, atNames) >= 0 {
+			c.when.rivals = append(c.when.rivals, column)
+		}
+	}
+	if first, _ := c.peek(0, nil); date == h.At || given["date"] == noColumn || chosen && given["date"] == "" && c.check(first) == nil && !isTimeOfDay(first.cells[h.At]) {
+		date = -1
+	}
+	c.surveyTimes("at", h.At, date, []int{h.Meter, h.Field, h.Final, h.Initial})
 }
 
 func (c *exchangeCopy) parseHeader(names []string) (err error) {
@@ -49,23 +69,21 @@ func (c *exchangeCopy) convert(cells []string) ([]string, error) {
 	at, badTime := c.time(cells)
 	final, badFinal := c.reading("final", cells[h.Final])
 	initial, badInitial := c.reading("initial", cells[h.Initial])
-	if err := cmp.Or(checkText(meter), checkID(meter), badTime, badFinal, badInitial); err != nil {
+	if err := cmp.Or(checkText(meter), checkText(field), checkID(meter), badTime, badFinal, badInitial); err != nil {
 		return nil, err
 	}
 	_, err := labels.ParseExchange(meter, field, final, initial)
 	return []string{meter, field, at, final, initial}, err
 }
 
-// time refuses a date whose time of day is in another column, since midnight would name the wrong step.
 func (c *exchangeCopy) time(cells []string) (string, error) {
-	text, clock := cells[c.header.At], slices.IndexFunc(cells, func(cell string) bool { return isTimeOfDay(cell) && clockAlone.MatchString(cell) })
-	switch {
-	case text == "":
+	if cells[c.header.At] == "" {
 		return "", errors.New("the row does not say at what time the meter was exchanged")
-	case clock == c.header.At || clock >= 0 && !strings.Contains(text, ":"):
-		return "", fmt.Errorf("the time of day %s stands alone in the column %q; put it in one cell with its date", cells[clock], c.names[clock])
 	}
-	return c.instant(text)
+	if err := c.when.checkClock(cells); err != nil {
+		return "", err
+	}
+	return c.instant(cells)
 }
 
 // reading takes a database's NULL for an empty cell. Any other mark may mean that the meter could not be read, and withdraws nothing.

@@ -47,7 +47,7 @@ func (c *labelCopy) noteDates(cells []string) {
 }
 
 func (c *labelCopy) mayBeDate(cell string) bool {
-	if layout := c.times.format.layout; layout != nil && layout.MatchString(cell) || c.times.format.unit != 0 && countTime.MatchString(cell) {
+	if layout := c.when.judge.times.format.layout; layout != nil && layout.MatchString(cell) || c.when.judge.times.format.unit != 0 && countTime.MatchString(cell) {
 		return true
 	}
 	if len(cell) < len("1/1/27") || !strings.ContainsAny(cell, "0123456789") {

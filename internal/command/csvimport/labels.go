@@ -34,7 +34,7 @@ func CopyLabels(out io.Writer, text io.Reader, options Options) error {
 		return err
 	}
 	if c.header.From >= 0 {
-		c.times.head(c.names[c.header.From], options.Columns)
+		c.surveyTimes("from", c.header.From, -1, append([]int{c.header.Meter}, c.ignored...))
 	}
 	if err := c.copyRows(append([]string{"meter", "from"}, c.header.Names...), c.convert, labels.ErrInvalid); err != nil {
 		return err
@@ -72,7 +72,7 @@ func (c *labelCopy) convert(cells []string) (_ []string, err error) {
 	}
 	from, err := "", cmp.Or(checkID(cells[c.header.Meter]), c.header.Check(cells))
 	if err == nil && c.header.From >= 0 {
-		from, err = c.date(cells[c.header.From])
+		from, err = c.date(cells)
 	}
 	if err == nil {
 		c.noteDates(cells)
@@ -94,13 +94,14 @@ func (c *labelCopy) withPlainRate(cells []string) (_ []string, err error) {
 }
 
 // date returns a row's from in RFC 3339, or "" if it has none, as R and Python spell that too.
-func (c *labelCopy) date(text string) (string, error) {
+func (c *labelCopy) date(cells []string) (string, error) {
+	text := cells[c.header.From]
 	if text == "" || text == "NA" || text == "None" || marks.IsNull(text) {
 		return "", nil
 	} else if marks.IsMissing(text) || marks.IsSheetError(text) {
 		return "", fmt.Errorf("the from is %s, which is no date; give one, or leave the cell empty if the row has always held", text)
 	}
-	from, err := c.instant(text)
+	from, err := c.instant(cells)
 	if errors.Is(err, errBefore1970) { // No reading is that old.
 		return "", nil
 	}

@@ -64,7 +64,7 @@ func TestAColumnThatContradictsTheTimeStopsTheFile(t *testing.T) {
 		"meter,date,time,load / a,2027-01-05,2027-01-04T23:00:00Z,1 / a,2027-01-05,2027-01-06 00:00,1":      "EOF",
 		"meter,date,time,,load / a,2027-01-05,11:00,AM,1 / b,2027-01-05,01:00,PM,1 / ":                      "has PM",
 		"meter,time,half,load / a,2027-01-05 11:00,AM,1 / b,2027-01-05 13:00,PM,1":                          "EOF",
-		"meter,time,state,load / a,2027-01-05 14:00,AM,1 / b,2027-01-05 14:00,SP,1":                         "EOF",
+		"meter,time,state,load / a,2027-01-05 14:00,AM,1 / b,2027-01-05 14:00,SP,1":                         "[--ignore state]",
 		"meter,time,offset,load / a,2027-01-05 11:00,+01:00,1 / a,2027-07-05 11:00,+01:00,1 / ":             "has +01:00",
 		"meter,date,read time,load / a,2027-01-05 00:00:00,07:15,1 / b,2027-01-05 00:00:00,08:15,1":         "all midnight",
 		"meter,time,until,load / a,2027-01-05 00:00:00,00:15,1 / a,2027-01-05 00:15:00,00:30,1":             "[--ignore until]",
@@ -90,7 +90,7 @@ func TestOtherUnitsAndQuantitiesNeverShareAField(t *testing.T) {
 		"meter,time,flow,load" + a + "import,1" + b + "export,5":                          several,
 		"meter,time,flow,load" + a + "import,1" + b + "export,-5":                         several,
 		"meter,time,phase,load,voltage" + a + "L1,1,230" + b + "L2,5,230":                 several,
-		"meter,time,phase,load" + a + "L1,1 / b,1801483200,L2,5":                          "EOF",
+		"meter,time,phase,load" + a + "L1,1 / b,1801483200,L2,5":                          several,
 		"meter,time,Load+,Load-" + a + "1,5":                                              "--column",
 		"meter,time,field,value" + a + "load,1" + b + "load-,5":                           "none of the fields",
 	})

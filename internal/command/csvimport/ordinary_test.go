@@ -144,7 +144,7 @@ func TestSeveralQuantitiesAreNeverStoredAsOne(t *testing.T) {
 		{"time,meter,what,x" + first + "a,Active Power,1.5" + first + "b,L1 Volts,230", asLoad, mixed},
 		{"time,meter,flow,x" + first + "a,delivered,1.5" + first + "b,received,2", asLoad, mixed},
 		{"time,meter,channel,x" + first + "a,1,1.5" + first + "b,2,230", asLoad, mixed},
-		{"time,meter,type,x" + first + "a,house,1.5" + first + "b,shop,2", asLoad, "{load 1.5} / {load 2}"},
+		{"time,meter,type,x" + first + "a,house,1.5" + first + "b,shop,2", asLoad, mixed},
 	})
 }
 

@@ -11,8 +11,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/veltra-grid/wattshed/internal/command/lines"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -134,15 +132,15 @@ type plainRow struct {
 	named point.FieldSet
 	// These are where it begins in the share, where its id is, and where its values begin.
 	at, meterFrom, meterTo, value int32
-	// series is the hash of that, and hash is where the hashes of its watched cells begin, if any are watched.
-	series uint64
-	hash   int32
-	plain  bool
+	// hash is where the hashes of its watched cells begin, if any are watched.
+	keys  rowKeys
+	hash  int32
+	plain bool
 }
 
 // passes compares a plain row with those before it, in their order, and reports whether it still is plain.
 func (p *plainReader) passes(row *plainRow, line int) bool {
-	if len(p.watches) > 0 && row.fields != 0 && !p.agreesPlainly(row.series, p.hashes[row.hash:][:len(p.watches)], line) {
+	if len(p.watches) > 0 && row.fields != 0 && !p.agreesPlainly(row.keys, p.hashes[row.hash:][:len(p.watches)], line) {
 		return false
 	}
 	return p.passesPlainly(p.meters[row.meterFrom:row.meterTo], row)
@@ -311,7 +309,7 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 		return false
 	}
 	if len(p.watches) > 0 {
-		row.series, row.hash = xxhash.Sum64String(p.seriesOf(cells)), int32(len(p.hashes))
+		row.keys, row.hash = p.keysOf(cells), int32(len(p.hashes))
 		for i := range p.watches {
 			p.hashes = append(p.hashes, p.watches[i].hash(cells[p.watches[i].index]))
 		}

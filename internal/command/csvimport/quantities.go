@@ -1,9 +1,7 @@
 package csvimport
 
 import (
-	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -22,9 +20,6 @@ var (
 	channelNames = []string{"channel", "register", "obis", "obis_code", "entity_id", "topic", "signal", "attribute", "property", "reading_type", "direction", "phase"}
 	// vagueNames are also used for what describes a meter.
 	vagueNames = []string{"key", "name", "type", "tag", "sensor"}
-
-	quantityWord = regexp.MustCompile(`(?i)volt|power|current|energy|temperat|humid|pressure|frequen|consum|generat|(^|[^a-z])(temp|(im|ex)port(ed)?)($|[^a-z])|` +
-		`^(delivered|received|feed[ _-]?in|bezug|einspeisung|lieferung)$|\d+[-:.]\d+\.\d+(\*255)?$`)
 )
 
 // nameRows makes the header that of a file with a row for each field.
@@ -133,36 +128,12 @@ func (r *Reader) takeFieldColumn() {
 	}
 }
 
-// noteMeasure takes a cell that is new for its meter. One that says what the values measure has to be the same for all meters, and not
-// only for its own. It returns a doubt if the cell names a second quantity, and notes a second unit as a mismatch.
-func (r *Reader) noteMeasure(w *watch, cells []string, line int) (doubt string) {
-	cell := cells[w.index]
-	isUnit := namesUnit(w.name, cell)
-	if r.numbers.isMissing(cell) || !isUnit && !r.namesQuantity(w.name, cell) {
+// otherFieldThan returns the field of a file's one column of values if a cell names another, unless that column has its field's own name.
+func (r *Reader) otherFieldThan(cell string) string {
+	h, named := &r.header, r.fieldNamed(cell)
+	field, heading := h.fields[0].field, h.names[h.fields[0].index]
+	if named == "" || named == field || len(h.fields) > 1 || h.field >= 0 || r.options.fieldColumn() == noColumn || sameName(heading, field) && !sameName(heading, "value") {
 		return ""
 	}
-	for _, field := range r.fieldsWithValues(cells) {
-		first := cmp.Or(w.measures[field], strings.Clone(cell))
-		w.measures[field] = first
-		switch named := r.fieldNamed(cell); {
-		case isUnit && namesUnit(w.name, first):
-			r.spare.compareUnits(field, first, cell, w.name, line)
-		case named != "" && named != field:
-			return fmt.Sprintf("has %.60q beside a %s", cell, field)
-		case !sameName(first, cell):
-			return fmt.Sprintf("has both %.60q and %.60q beside the %s", first, cell, field)
-		}
-	}
-	return ""
-}
-
-// namesQuantity reports whether a cell says what the values are, where their own column does not.
-func (r *Reader) namesQuantity(heading, cell string) bool {
-	h := &r.header
-	values := h.names[h.fields[0].index]
-	saysSo := sameName(values, h.fields[0].field) && !sameName(values, "value")
-	if saysSo || len(h.fields) > 1 || h.field >= 0 || r.options.fieldColumn() == noColumn {
-		return false
-	}
-	return isNamed(heading, quantityNames) || isNamed(heading, channelNames) || quantityWord.MatchString(cell) || r.fieldNamed(cell) != ""
+	return field
 }

@@ -13,10 +13,10 @@ import (
 )
 
 // A column that is left out may tell one quantity from another, and its name, its words and its rhythm do not show whether it does.
-// If it is constant for each meter it cannot, so that is checked for every row. Any other column has to be ignored by name.
+// If it has the same cell in all rows of a field it cannot, so that is checked for every row. Any other column has to be ignored by name.
 
-// maxTexts is how many different cells of a column are kept. Of the others only a hash is.
-const maxTexts = 1 << 16
+// describingNames are those of columns that only describe a meter, and so may differ from one to the next.
+var describingNames = []string{"address", "street", "city", "postcode", "zip", "customer", "account", "feeder", "region", "tariff", "note", "notes", "comment", "remark"}
 
 // Spare is what the inputs of one command have held in the columns that are left out, and their units.
 type Spare struct {
@@ -25,8 +25,6 @@ type Spare struct {
 	// Deferred has readers go on past a column that varies, so that Err can name them all. Their points must wait for that.
 	Deferred bool
 
-	// series numbers the series, by their hashes.
-	series  map[uint64]uint32
 	columns []*spareColumn
 	// units has the unit in which each field first came, and mismatch is set once one has come in another.
 	units    map[string]string
@@ -38,13 +36,15 @@ type spareColumn struct {
 	// name is its position if it has no other. twin counts the columns of that name before it.
 	name string
 	twin int
-	// cells has the hash of each series' cell, or 0 before its first row.
-	cells []uint32
-	texts map[uint32]string
-	// measures has, by field, the first cell that named a quantity or a unit.
-	measures map[string]string
+	// firsts has its first cell, by the key of the rows that must agree.
+	firsts map[uint64]spareCell
 	// doubt says why the column cannot be left out unasked, once that is so.
 	doubt string
+}
+
+type spareCell struct {
+	text string
+	hash uint32
 }
 
 // A watch is a column of the present input that has to be constant.
@@ -53,6 +53,7 @@ type watch struct {
 	index int
 	// numbersRows is set for the column in which R and pandas count the rows. Its numbers may rise instead.
 	numbersRows bool
+	describes   bool // it has one of the describingNames
 	number      uint32
 	line        int
 }
@@ -81,29 +82,27 @@ func (s *Spare) column(name string, twin int) *spareColumn {
 			return c
 		}
 	}
-	c := &spareColumn{name: name, twin: twin, texts: map[uint32]string{}, measures: map[string]string{}}
+	c := &spareColumn{name: name, twin: twin, firsts: map[uint64]spareCell{}}
 	s.columns = append(s.columns, c)
 	return c
 }
 
-func (s *Spare) numberOf(series uint64) uint32 {
-	number, known := s.series[series]
-	if !known {
-		if s.series == nil {
-			s.series = map[uint64]uint32{}
-		}
-		number = uint32(len(s.series))
-		s.series[series] = number
+// rowKeys are the hashes of a row's series, and of what it calls its field, if it names one.
+type rowKeys struct{ series, quantity uint64 }
+
+func (r *Reader) keysOf(cells []string) rowKeys {
+	keys := rowKeys{series: xxhash.Sum64String(r.seriesOf(cells))}
+	if r.header.field >= 0 {
+		keys.quantity = xxhash.Sum64String(cells[r.header.field])
 	}
-	return number
+	return keys
 }
 
-// cellOf returns the place of the hash of a series' cell.
-func (c *spareColumn) cellOf(series uint32) *uint32 {
-	if lacking := int(series) + 1 - len(c.cells); lacking > 0 {
-		c.cells = append(c.cells, make([]uint32, lacking)...)
+func (w *watch) key(of rowKeys) uint64 {
+	if w.describes {
+		return of.series
 	}
-	return &c.cells[series]
+	return of.quantity
 }
 
 // hash is never 0, and is the same for all the marks of a missing value. For a row's number it is one more than that number.
@@ -145,7 +144,7 @@ func (r *Reader) watchSpare(width int) {
 			}
 		}
 		numbersRows := index == 0 && h.names[0] == "" || slices.Contains([]string{"Unnamed: 0", "__index_level_0__", "index"}, name)
-		r.watches = append(r.watches, watch{spareColumn: r.spare.column(name, twin), index: index, numbersRows: numbersRows})
+		r.watches = append(r.watches, watch{spareColumn: r.spare.column(name, twin), index: index, numbersRows: numbersRows, describes: isNamed(name, describingNames)})
 	}
 	for _, name := range r.nested() {
 		r.spare.column(name, 0).doubt = "holds lists or groups, which are not read"
@@ -205,36 +204,32 @@ func (r *Reader) noteSpare(cells []string, line int) (inDoubt bool) {
 	if len(r.watches) == 0 {
 		return false
 	}
-	series := r.spare.numberOf(xxhash.Sum64String(r.seriesOf(cells)))
+	keys := r.keysOf(cells)
 	for i := range r.watches {
 		if w := &r.watches[i]; w.doubt == "" {
-			r.noteCell(w, series, cells, line)
+			r.noteCell(w, w.key(keys), cells, line)
 		}
 		inDoubt = inDoubt || r.watches[i].doubt != ""
 	}
 	return inDoubt
 }
 
-func (r *Reader) noteCell(w *watch, series uint32, cells []string, line int) {
+func (r *Reader) noteCell(w *watch, key uint64, cells []string, line int) {
 	cell := cells[w.index]
-	hash, earlier := w.hash(cell), w.cellOf(series)
-	if hash == *earlier || w.counts(hash, line) {
-		return
-	}
-	doubt := r.noteMeasure(w, cells, line)
-	switch text, kept := w.texts[*earlier]; {
+	hash := w.hash(cell)
+	switch first, known := w.firsts[key]; {
+	case hash == first.hash || w.counts(hash, line):
 	case hash < firstTextHash:
-		doubt = fmt.Sprintf("has %s after %d", cell, w.number-1)
-	case *earlier != 0 && kept:
-		doubt = fmt.Sprintf("has both %.60q and %.60q for the meter %.60q", text, cell, r.meterOf(cells))
-	case *earlier != 0:
-		doubt = fmt.Sprintf("changes to %.60q for the meter %.60q", cell, r.meterOf(cells))
-	}
-	if doubt != "" {
-		w.doubt = doubt + ", in " + r.spare.place(line)
-	}
-	if *earlier = hash; len(w.texts) < maxTexts {
-		w.texts[hash] = strings.Clone(cell)
+		w.doubt = fmt.Sprintf("has %s after %d, in %s", cell, w.number-1, r.spare.place(line))
+	case !known:
+		w.firsts[key] = spareCell{strings.Clone(cell), hash}
+		if field := r.otherFieldThan(cell); field != "" {
+			w.doubt = fmt.Sprintf("has %.60q beside a %s, in %s", cell, field, r.spare.place(line))
+		}
+	case namesUnit(w.name, first.text) && namesUnit(w.name, cell) && !marks.IsMissing(first.text) && !marks.IsMissing(cell):
+		r.spare.compareUnits(r.fieldsWithValues(cells)[0], first.text, cell, w.name, line)
+	default:
+		w.doubt = fmt.Sprintf("has both %.60q and %.60q, in %s", first.text, cell, r.spare.place(line))
 	}
 }
 
@@ -243,22 +238,11 @@ func (s *Spare) place(line int) string {
 }
 
 // agreesPlainly takes a plain row's hashes of the watched cells, and reports whether that spares the row a look at its text.
-func (r *Reader) agreesPlainly(series uint64, hashes []uint32, line int) bool {
-	number := r.spare.numberOf(series)
+func (r *Reader) agreesPlainly(keys rowKeys, hashes []uint32, line int) bool {
 	for i, hash := range hashes {
-		w := &r.watches[i]
-		if w.doubt != "" && r.spare.Deferred {
-			continue
-		}
-		earlier := w.cellOf(number)
-		if hash == *earlier || w.counts(hash, line) {
-			continue
-		}
-		// A text that another meter has had was measured then, if for the same field.
-		if _, measured := w.texts[hash]; *earlier != 0 || !measured || r.header.field >= 0 || len(w.measures) > 0 {
+		if w := &r.watches[i]; (w.doubt == "" || !r.spare.Deferred) && hash != w.firsts[w.key(keys)].hash && !w.counts(hash, line) {
 			return false
 		}
-		*earlier = hash
 	}
 	return true
 }

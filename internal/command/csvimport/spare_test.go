@@ -47,11 +47,16 @@ func TestAColumnThatVariesForAMeterIsAskedAboutWhateverItHolds(t *testing.T) {
 	}
 }
 
-func TestAColumnThatIsConstantForEachMeterNeedsNoFlag(t *testing.T) {
+func TestOnlyAColumnThatIsConstantForAllMetersNeedsNoFlag(t *testing.T) {
 	for heading, cells := range map[string][]string{
 		"state": {"MA", "VA"}, "type": {"consumption", "generation"}, "phase": {"L1", "L2"}, "business_unit": {"north", "south"}, "": {"a", "b"}, "x": {"", "1"},
+		"rodzaj": {"czynna", "bierna"}, "quantity": {"active power", "reactive power"},
 	} {
 		text := tableOf("meter,time,"+heading+",voltage,load", 900, func(i int) string { return fmt.Sprint("m", i%6, ",", 1801483200+i, ",", cells[i%2], ",230,1") })
+		if _, err := readInputs(t, Options{}, text); err == nil || !strings.Contains(err.Error(), "several quantities") {
+			t.Errorf("%q gave %v", heading, err)
+		}
+		text = strings.ReplaceAll(text, ","+cells[1]+",230", ","+cells[0]+",230")
 		if points, err := readInputs(t, Options{}, text, text); points != 1800 || err != nil {
 			t.Errorf("%q gave %d points and %v", heading, points, err)
 		}
@@ -66,7 +71,7 @@ func TestAColumnThatIsConstantForEachMeterNeedsNoFlag(t *testing.T) {
 func TestTheInputsOfOneCommandAreComparedAndAllTheirColumnsNamed(t *testing.T) {
 	const a, b = " / a,1801483200,", " / a,1801483260,"
 	for _, c := range []struct{ first, second, want string }{
-		{"meter,time,load,kind" + a + "1,P", "Kind,meter,time,load / Q,a,1801483260,2", `"P" and "Q" for the meter "a"`},
+		{"meter,time,load,kind" + a + "1,P", "Kind,meter,time,load / Q,a,1801483260,2", `"P" and "Q"`},
 		{"meter,time,load,x" + a + "1,P" + b + "1,Q", `meter,time,load,"y, z",` + a + "1,P," + b + "1,Q,", `[--ignore x,"y, z"]`},
 		{"meter,time,,load" + a + "P,1", "meter,time,,load" + b + "Q,1", "[--ignore 3]"},
 		{"meter,time,load,UNITS" + a + "1,kWh", "meter,time,load,UNITS / b,1801483200,2,therms", "in therms here, but in kWh"},

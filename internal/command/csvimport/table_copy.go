@@ -26,7 +26,7 @@ const (
 // tableCopy reads a table about meters as people save it, and writes it as the plain CSV that a router takes.
 type tableCopy struct {
 	text      source
-	times     timeReader
+	when      rowTimes
 	numbers   numberReader
 	out       *csv.Writer
 	delimiter byte
@@ -37,14 +37,14 @@ type tableCopy struct {
 
 func newTableCopy(out io.Writer, text io.Reader, options Options) *tableCopy {
 	return &tableCopy{
-		text:  source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked},
-		times: newTimeReader(options), numbers: newNumberReader(options), out: csv.NewWriter(out),
+		text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked},
+		when: rowTimes{judge: &Reader{options: options, times: newTimeReader(options), numbers: newNumberReader(options)}}, numbers: newNumberReader(options), out: csv.NewWriter(out),
 	}
 }
 
-// peek cuts a line into cells. No value has a line break, so no cell goes on in the next line.
+// peek cuts a row into cells. A quoted cell may go on in the next line, unless that is as wide as a row.
 func (c *tableCopy) peek(at int, cells []string) (record, int) {
-	return c.text.peekRecord(at, cells, c.delimiter, func([]string) bool { return true })
+	return c.text.peekRecord(at, cells, c.delimiter, func(cells []string) bool { return len(cells) >= len(c.names) })
 }
 
 // findHeader passes over any titles and the first line that names a column of meters beside others. roles has the usual names of some
@@ -87,7 +87,7 @@ func nameRoles(cells []string, roles map[string][]string, given map[string]strin
 	for _, role := range slices.Sorted(maps.Keys(roles)) {
 		if i := indexOfName(cells, roles[role]); i >= 0 {
 			names[i] = role
-		} else if given[role] != "" {
+		} else if given[role] != "" && (role != "date" || given[role] != noColumn) {
 			return nil, fmt.Errorf("the header has no column %q", given[role])
 		}
 	}
@@ -162,30 +162,31 @@ func (c *tableCopy) check(row record) error {
 	return nil
 }
 
-// checkText fails if a spreadsheet has taken a cell of text for a number.
+// checkText fails if a cell of text has several lines, or a spreadsheet has taken it for a number.
 func checkText(cell string) error {
+	if strings.Contains(cell, "\n") {
+		return fmt.Errorf("the cell %.60q has a line break", cell)
+	}
 	if isRounded(cell) {
 		return fmt.Errorf("%s has been rounded by a spreadsheet; save that column as text", cell)
 	}
 	return nil
 }
 
-// instant returns a time in RFC 3339.
-func (c *tableCopy) instant(text string) (string, error) {
-	when, err := c.times.read(text)
+// instant returns a row's time in RFC 3339.
+func (c *tableCopy) instant(cells []string) (string, error) {
+	at, err := c.when.read(cells)
 	switch {
 	case errors.Is(err, errBefore1970):
 		return "", err
-	case err != nil && c.times.order == "":
+	case err != nil && at.IsZero() && c.when.judge.times.order == "":
 		return "", undecided{error: err}
 	case err != nil:
 		return "", err
-	case !when.again.IsZero():
-		return "", fmt.Errorf("the clocks showed the time %.60q twice; give its offset", text)
-	case when.at.After(time.Unix(0, math.MaxInt64)):
-		return "", fmt.Errorf("the time %.60q is after the year 2262", text)
+	case at.After(time.Unix(0, math.MaxInt64)):
+		return "", fmt.Errorf("the time %.60q is after the year 2262", c.when.judge.header.timeText(cells))
 	}
-	return when.at.UTC().Format(time.RFC3339Nano), nil
+	return at.UTC().Format(time.RFC3339Nano), nil
 }
 
 // number returns a number with a decimal point and no other mark.

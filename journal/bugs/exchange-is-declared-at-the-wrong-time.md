@@ -1,0 +1,15 @@
+# An exchange was declared at the wrong time, with exit status 0
+
+**Found by** the tester of public reports and files, a model.
+
+**How it showed.** A time of day beside `2026-10-14 00:00:00`, a column of AM and PM, and a column `timezone` were dropped. Of `date` and `timestamp`, the latter was taken, 19 days later.
+
+**Cause.** Tables of exchanges and labels shared only the parsing of one cell with `import`, and none of its checks of the other cells.
+
+**Fix.** A table's row goes through the same joining of date and time, and the same checks, with the same survey of the columns. Two columns that could each be the time must agree, unless one is chosen. A quoted cell may now have several lines, if its column is not used.
+
+**Test.** `TestATablesTimeIsHeldAgainstTheRestOfItsRow` and `TestTheZoneOfALabelsRowMustBearOutItsFrom`.
+
+**Left.** Exchanges that were declared wrongly stay, since nothing shows which they are. The changelog says how to mend them.
+
+**Cost.** The first 200,000 rows of a table with further columns are cut into cells twice.
