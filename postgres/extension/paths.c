@@ -7,24 +7,13 @@
 #include "optimizer/paths.h"
 #include "utils/typcache.h"
 
-/* The step chooses which rows energy has. A clause that only tested it would silently find those of the default. */
-static void check_step(Source *source) {
-	List *tested = pull_var_clause((Node *)source->local, PVC_RECURSE_PLACEHOLDERS);
-	ListCell *cell;
-	foreach (cell, list_concat_copy(tested, source->rel->reltarget->exprs))
-		if (ws_column(source, lfirst(cell)).content == HOLDS_STEP &&
-			(list_member(tested, lfirst(cell)) || ws_is_joined(source, lfirst(cell))))
-			ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("energy takes only one step at a time"),
-				errhint("Write step = '1 hour', with any constant or parameter."));
-}
-
 static void size_table(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
 	Source *source = rel->fdw_private = ws_source(root, rel, relation);
-	ws_filters(source, rel->baserestrictinfo, &source->local);
-	check_step(source);
+	List *filters = ws_filters(source, rel->baserestrictinfo, &source->local);
 	pull_varattnos((Node *)rel->reltarget->exprs, rel->relid, &source->needed);
 	pull_varattnos((Node *)source->local, rel->relid, &source->needed);
 	ws_merge(source);
+	ws_find_uses(source, filters);
 	source->only_last = ws_needs_only_last(source);
 	rel->tuples = rel->rows = ws_estimate(source, rel->baserestrictinfo, INFINITY).rows;
 }

@@ -3,6 +3,7 @@
 
 #include "catalog/pg_type.h"
 #include "optimizer/planmain.h"
+#include "optimizer/restrictinfo.h"
 #include "optimizer/tlist.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteManip.h"
@@ -55,7 +56,7 @@ static void append_outputs(StringInfo json, StringInfo words, List **contents, S
 			continue;
 		appendStringInfoString(json, outputs ? "," : "");
 		ws_append_column(json, column);
-		appendStringInfoChar(json, '}');
+		appendStringInfo(json, ",\"must_not_split\":%s}", bms_is_member(i + 1, source->unclear) ? "true" : "false");
 		appendStringInfo(
 			words, "%s%s%s%s", outputs++ ? ", " : ": ", ws_content_name(column.content), column.name[0] ? " " : "", column.name);
 	}
@@ -122,8 +123,9 @@ ForeignScan *ws_plan(PlannerInfo *root, RelOptInfo *rel, Oid relation, ForeignPa
 
 	List *items = list_concat(list_make5(makeInteger(source->table), makeString(members->data), clauses.filters, source->grains, contents),
 		list_make3(makeString(words->data), makeString(pushed), makeString(spell_clauses(source, relation, clauses.unpushed))));
-	/* A row of an UPDATE may be checked again without the scan, from a whole copy. */
-	List *rechecks = root->rowMarks ? clauses.pushed : NIL;
+	/* A row of an UPDATE may be checked again without the scan, from a copy. Only a join's clauses can then give another result. */
+	List *joins = path->path.param_info ? extract_actual_clauses(path->path.param_info->ppi_clauses, false) : NIL;
+	List *rechecks = root->rowMarks ? list_difference(clauses.pushed, list_difference(clauses.pushed, joins)) : NIL;
 	return make_foreignscan(
 		target, clauses.local, rel->relid, clauses.values, items, source->stored ? merged_target(source) : NIL, rechecks, outer);
 }

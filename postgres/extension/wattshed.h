@@ -83,6 +83,8 @@ typedef struct Source {
 	List *local;
 	/* needed has the attributes that the scan must fill, as pull_varattnos numbers them. */
 	Bitmapset *needed;
+	/* unclear has the numbers of the labels that must not split a step of energy, since the query may not mean to select them. */
+	Bitmapset *unclear;
 	/* If merged is set, a row of the scan may stand for many of the table. grains then has the query's uses of time. */
 	bool merged;
 	List *grains;
@@ -156,6 +158,11 @@ extern void ws_merge(Source *source);
 
 /* ws_is_volatile reports whether a query may give another result for each row that it looks at. */
 extern bool ws_is_volatile(PlannerInfo *root);
+
+/* uses.c finds what a query does with the columns that decide which rows energy has. */
+
+/* ws_find_uses narrows needed to the labels that may be used, and refuses a test of the step that the Filters lack. */
+extern void ws_find_uses(Source *source, List *filters);
 
 /* last.c finds the queries that need only each meter's last point. */
 

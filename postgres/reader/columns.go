@@ -29,7 +29,7 @@ func plain(holds ...content) (columns []titled) {
 
 func named(holds content, names ...string) (columns []titled) {
 	for _, name := range names {
-		columns = append(columns, titled{name, column{holds, name}})
+		columns = append(columns, titled{name, column{Holds: holds, Name: name}})
 	}
 	return columns
 }
@@ -42,12 +42,12 @@ func tablesOf(schema client.Schema) map[string][]titled {
 	for _, field := range schema.Fields {
 		for _, statistic := range []content{holdsCount, holdsMin, holdsMax, holdsSum} {
 			suffix := "_" + string(statistic)
-			summaries = append(summaries, titled{shortened(field, suffix), column{statistic, field}})
+			summaries = append(summaries, titled{shortened(field, suffix), column{Holds: statistic, Name: field}})
 		}
 	}
 	energy := slices.Concat(
 		plain(holdsMeter, holdsField, holdsStep, holdsTime), named(holdsFigure, "value", "import", "export"),
-		[]titled{{"covered", column{holdsFigure, "meters"}}}, plain(holdsEstimated), named(holdsFigure, "estimated_part"),
+		[]titled{{"covered", column{Holds: holdsFigure, Name: "meters"}}}, plain(holdsEstimated), named(holdsFigure, "estimated_part"),
 	)
 	return map[string][]titled{
 		"readings":  slices.Concat(plain(holdsMeter, holdsTime, holdsTimeNS), values, labels),

@@ -50,6 +50,9 @@ func (s *scan) energy(chosen choice) error {
 			check := stepCheck{grains: []grain{{Period: steps.period, Zone: s.Zone}}}
 			c.seen = check.wholeRun
 		}
+		if slices.ContainsFunc(s.Outputs, func(output column) bool { return output.MustNotSplit }) {
+			c.splits = &splitCheck{}
+		}
 		for q := range chosen.queries(metersAtOnce) {
 			q.Fields, q.ByMeter = []string{field}, !s.Merged || s.has(holdsMeter)
 			if err := c.copy((*client.Client).EnergyRuns, steps.apply(q)); err != nil {

@@ -68,7 +68,8 @@ func (s *scan) checkBasis(basis map[string]string) error {
 
 // warnOf passes on what an answer has said of itself so far.
 func (s *scan) warnOf(extent client.Extent) {
-	if !extent.RetainedFrom.IsZero() && s.hasStart {
+	// Expiry is no news to a query that asks for all the time that is left.
+	if !extent.RetainedFrom.IsZero() && (s.from > 0 || s.to <= extent.RetainedFrom.UnixNano()) {
 		s.out.warn(fmt.Sprintf("the range reaches past the cold retention, so points before %s have expired", spell(extent.RetainedFrom)))
 	}
 	for _, remark := range extent.Remarks() {

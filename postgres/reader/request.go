@@ -25,6 +25,8 @@ type request struct {
 type column struct {
 	Holds content
 	Name  string
+	// MustNotSplit is set for a label of energy that the query may not mean to select.
+	MustNotSplit bool `json:"must_not_split"`
 }
 
 type content string

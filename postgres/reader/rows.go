@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -25,6 +26,8 @@ type copier struct {
 	seen   func(*client.Run) (first, end int, _ error)
 	// field and step are the texts of those columns of energy.
 	field, step string
+	// splits is set if some labels must not split a step.
+	splits *splitCheck
 
 	// places has the place of each output among the answer's fields or labels, or -1.
 	places []int
@@ -127,7 +130,7 @@ func (c *copier) copyRun(run *client.Run) (err error) {
 			return err
 		}
 	}
-	if err := c.checkRun(run, first, end); err != nil {
+	if err := cmp.Or(c.checkRun(run, first, end), c.checkSplits(run)); err != nil {
 		return err
 	}
 	words, at := c.out.addRows(end-first, c.width), 0

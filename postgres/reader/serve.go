@@ -52,8 +52,8 @@ type scan struct {
 	*cluster
 	ctx context.Context
 	out *wire
-	// hasStart is clear if the query asks for all the time that is left, so that expiry is no news.
-	hasStart bool
+	// from and to bound the time that the query asks for.
+	from, to int64
 	// basis joins those of its answers so far.
 	basis map[string]string
 }
@@ -91,7 +91,7 @@ func (s *scan) run(known *clusters) (err error) {
 	if err != nil || chosen.isEmpty() {
 		return err
 	}
-	switch s.hasStart = chosen.from > 0; s.Table {
+	switch s.from, s.to = chosen.from, chosen.to; s.Table {
 	case "readings":
 		return s.readings(chosen)
 	case "summaries":

@@ -1,0 +1,13 @@
+# SQL split a month by a label that nobody selected
+
+**Found by** the tester of clients, and those who followed leads and suspicions. All are models.
+
+**How it showed.** `UPDATE … FROM energy` billed 72 kWh for 744, for a meter that changed its feeder in the month. So did a `WITH` of `*` that was used twice, and a `LIKE` on a label.
+
+**Cause.** Each label that PostgreSQL fetched counted as selected. It fetches whole rows to check them again, and all outputs of a shared `WITH`.
+
+**Fix.** Each label is unused, selected or unclear. A whole row that the user did not write selects none. For a shared `WITH`, the wrapper looks at what its readers use. A label that is only tested, or is in a whole row, is unclear: it is fetched, and the scan fails if it does split a step. A warning would have let the `UPDATE` through. Rows that are only added up need no check.
+
+**Test.** `TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten`.
+
+**Cost.** A few queries that ran before fail once a meter's label changes within a step, and the error says what to write.
