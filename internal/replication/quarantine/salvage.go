@@ -35,10 +35,16 @@ type Surplus struct {
 	DisputeClashes, DisputeCold bool
 	// LeaveOut is told of each damaged file that the salvage does without.
 	LeaveOut func(*disk.CorruptError)
-	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it
-	// is surplus. exact is set if State and the entries so far are all that came before the entry, so
-	// that its lines get their original outcomes.
-	Replay func(apply func(entry []byte, surplus, exact bool) error) error
+	// Replay passes on the entries after the checkpoint until apply fails.
+	Replay func(apply func(entry []byte, _ Standing) error) error
+}
+
+// Standing is what is known of an entry that is replayed.
+type Standing struct {
+	Surplus bool // the group may lack it
+	// Exact is set if State and the entries so far are all that came before it, so that its lines get their original outcomes.
+	Exact     bool
+	Committed bool // the copy's own history is known to have committed it
 }
 
 // Leftover is the times, From up to Until, of the points that salvage could not add. It is empty if there are none.
@@ -171,7 +177,7 @@ func (c *Copy) offer(a Account, how Salvaging) (leftover Leftover, reach uint64,
 	if err != nil {
 		return leftover, 0, err
 	}
-	surplus.Replay = func(apply func([]byte, bool, bool) error) error {
+	surplus.Replay = func(apply func([]byte, Standing) error) error {
 		return entries(func(e wal.Entry) error {
 			if e.Index == reach+1 {
 				reach++
@@ -185,7 +191,8 @@ func (c *Copy) offer(a Account, how Salvaging) (leftover Leftover, reach uint64,
 			if e.Type != durable.EntryOrdinary || len(e.Data) == 0 || quiet && e.Index > reach {
 				return nil
 			}
-			return apply(e.Data, e.Index > parting, e.Index == replayed)
+			committed := !quiet && !how.secondLook && e.Index <= c.committed().Index
+			return apply(e.Data, Standing{Surplus: e.Index > parting, Exact: e.Index == replayed, Committed: committed})
 		})
 	}
 	leftover, err = k.Salvage(surplus)

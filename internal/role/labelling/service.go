@@ -42,14 +42,14 @@ type Service struct {
 	rt   sched.Runtime
 	fs   disk.FS
 	open func(labels.Version) (*labels.File, error)
-	// busy guards imports and their fields, and merging is held while a version is made.
-	busy, merging *sched.Semaphore
-	imports       map[uint64]*staging
+	// busy guards imports and their fields.
+	busy    *sched.Semaphore
+	imports map[uint64]*staging
 }
 
 // NewService returns a Service that keeps batches in a store's folder, and reads the versions that open gives it.
 func NewService(rt sched.Runtime, fs disk.FS, open func(labels.Version) (*labels.File, error)) *Service {
-	return &Service{rt, fs, open, sched.NewSemaphore(rt, 1), sched.NewSemaphore(rt, 1), map[uint64]*staging{}}
+	return &Service{rt, fs, open, sched.NewSemaphore(rt, 1), map[uint64]*staging{}}
 }
 
 // step is the first line of a call of rpc.KindRelabel. Unless it commits, a batch follows. Each may be repeated.
@@ -224,9 +224,7 @@ func (s *Service) keep(staged *staging, batch []byte) error {
 }
 
 func (s *Service) make(leader Leader, staged *staging, commit step) {
-	s.merging.Acquire(1, sched.Forever)
 	version, tally, err := leader.Relabel(labels.Import{Exchanges: commit.Exchanges, Batches: staged.batches, Version: staged.version}, commit.Replace)
-	s.merging.Release(1)
 	switch {
 	case errors.Is(err, labels.ErrOvertaken):
 		staged.err = ErrStale

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -14,7 +15,7 @@ const comparePatience = 3 * time.Second
 
 var (
 	errUncompared = rpc.Errorf(rpc.Unavailable, "the group's leader has yet to compare its log with the cold store")
-	errDoubt      = rpc.Errorf(rpc.Unavailable, "the cold store shows points that the group lacks, and it has yet to tell a rollback from a copy of the cluster")
+	errDoubt      = rpc.Errorf(rpc.Unavailable, "the cold store shows data that the group lacks, and it has yet to tell a rollback from a copy of the cluster")
 )
 
 // comparison bounds how long the reads of one term wait for the leader to compare its log with the cold store.
@@ -32,6 +33,11 @@ func (m *machine) doubt() error {
 		return errUncompared
 	}
 	return nil
+}
+
+// mayLackImports reports whether the group may have forgotten an import that neither the cold store nor an absent member has been asked about.
+func (m *machine) mayLackImports(record *doubt.Record) bool {
+	return !m.unverified(record).Empty() && m.Settings().ColdURL != "" && m.keeper.Health().Searching() && !m.keeper.Vouched(m.Catalog())
 }
 
 // awaitsComparison reports whether a read should still wait for the leader to compare its log with the cold store. The first call in a

@@ -12,7 +12,11 @@ import (
 // Doubts implements query.Source. Each cause of doubt that a store can see adds its own here.
 func (p *pageSource) Doubts(sel point.Selector) []cluster.Doubt {
 	doubts := slices.Concat(p.doubts.Doubts(sel), p.machine.store.rollCalls.Doubts())
-	for _, span := range []point.Span{p.machine.unverified(p.doubts), p.imported} {
+	unverified := p.machine.unverified(p.doubts)
+	if p.machine.mayLackImports(p.doubts) {
+		unverified.From = 0
+	}
+	for _, span := range []point.Span{unverified, p.imported} {
 		if !span.Empty() {
 			doubts = append(doubts, cluster.Doubt{Kind: cluster.Unverified, From: span.From, To: span.To})
 		}

@@ -98,6 +98,9 @@ func (l labelLeader) machine() (*machine, error) {
 	if err := doubtOfReads(m); err != nil {
 		return nil, err
 	}
+	if len(m.Catalog().Labels) > 0 && m.mayLackImports(m.doubts.Load()) {
+		return nil, errUncompared
+	}
 	return m, m.markLostTables()
 }
 

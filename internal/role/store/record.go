@@ -26,7 +26,7 @@ func (m *machine) keepTables() (more bool, _ error) {
 	if m.replica.Group != labels.Group || !m.Leading() || !view.RecordsOrders() || m.recovery.Searching(c) {
 		return false, nil
 	}
-	tables := cluster.Tables{Labels: catalog.TableOf(c, false).LabelVersion, Exchanges: catalog.TableOf(c, true).LabelVersion}
+	tables := cold.VersionsOf(c)
 	tables.Facts = tables.Exchanges > 0 || catalog.LabelsOf(c).Facts
 	if err := m.markLostTables(); err != nil || view.Record.Tables.With(tables) == view.Record.Tables {
 		return false, err

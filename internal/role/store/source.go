@@ -36,7 +36,7 @@ func (p *pageSource) Whole(sel point.Selector) error {
 		return err
 	}
 	// No router's acknowledgment can cut this doubt short, and it concerns only some cold time.
-	if health := m.keeper.Health(); !health.Imported.Empty() && m.Format() >= cluster.FormatDoubts {
+	if health := m.keeper.Health(); health.OnlyImports && m.Format() >= cluster.FormatDoubts {
 		p.imported = health.Imported
 		return nil
 	}

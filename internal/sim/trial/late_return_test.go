@@ -43,8 +43,8 @@ func TestSalvageAddsClosedPointsToAnotherGroup(test *testing.T) {
 		r.writeFor(4*shortWindow, 200*time.Millisecond)
 		points := batch.Points{Fields: len(r.settings.Fields)}
 		points.Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})
-		surplus := quarantine.Surplus{Group: owner + 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
-			return apply(entryOf(&points), true, false)
+		surplus := quarantine.Surplus{Group: owner + 1, Dir: "aside", Replay: func(apply func([]byte, quarantine.Standing) error) error {
+			return apply(entryOf(&points), quarantine.Standing{Surplus: true})
 		}}
 		var leftover quarantine.Leftover
 		r.await("salvaging", recoveryLimit, func() error {

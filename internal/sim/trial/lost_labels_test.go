@@ -38,10 +38,13 @@ func TestOlderLabelsAreRefusedOnceARolledBackImportIsTaken(test *testing.T) {
 		t.Sleep(5 * time.Second)
 		putBack()
 		t.giveUp(router)
-		t.requireProblem("cold_damaged", "labels import --replace")
-		if t.listLabels(router) == nil {
-			test.Error("the older labels are listed")
-		}
+		t.insist(router, "the labels that were taken", func() error {
+			listing, err := labelling.List(router.node.Agent, point.Selector{}, 1)
+			if err == nil && listing.Rows[0].Values[0] != "new" {
+				test.Errorf("the older labels are listed: %+v", listing.Rows)
+			}
+			return err
+		})
 		t.labelA(router, "again")
 		t.check("the new labels", t.listLabels(router))
 	})

@@ -65,7 +65,7 @@ func (j judge) under(faults ...string) judge {
 	return j
 }
 
-var bugs = slices.Concat(replicationBugs, insyncBugs, rollCallBugs, doubtBugs, storageBugs, coldBugs, annexCopyBugs, editBugs, orderBugs, energyBugs, timelineBugs, askingBugs, requestBugs)
+var bugs = slices.Concat(replicationBugs, insyncBugs, rollCallBugs, doubtBugs, forgettingBugs, storageBugs, coldBugs, annexCopyBugs, editBugs, orderBugs, energyBugs, timelineBugs, askingBugs, requestBugs)
 
 func exported(edits []edit) (out []plant.Edit) {
 	for _, e := range edits {

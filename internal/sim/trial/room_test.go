@@ -163,8 +163,8 @@ func TestAFullDiskTakesNoSalvagedPointThoughControlHasNotHeardOfIt(test *testing
 		t, store, _ := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
 		entry := batch.Points{Fields: len(t.settings.Fields)}
 		entry.Add(0, []byte("a"), t.Now()-int64(time.Minute), []point.Value{point.FromFloat(1), point.Missing, point.Missing})
-		surplus := quarantine.Surplus{Group: 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
-			return apply(entryOf(&entry), true, false)
+		surplus := quarantine.Surplus{Group: 1, Dir: "aside", Replay: func(apply func([]byte, quarantine.Standing) error) error {
+			return apply(entryOf(&entry), quarantine.Standing{Surplus: true})
 		}}
 		salvage := func() error {
 			return t.ask(store, func() error {

@@ -17,9 +17,9 @@ import (
 // salvage has a store salvage a copy whose log has only some entries, none of which the group holds. They are exact if they are all
 // that follows the copy's state.
 func (r *ruin) salvage(surplus quarantine.Surplus, exact bool, entries ...[]byte) (leftover quarantine.Leftover) {
-	surplus.Dir, surplus.Replay = "aside", func(apply func([]byte, bool, bool) error) (err error) {
+	surplus.Dir, surplus.Replay = "aside", func(apply func([]byte, quarantine.Standing) error) (err error) {
 		for i := 0; i < len(entries) && err == nil; i++ {
-			err = apply(entries[i], true, exact)
+			err = apply(entries[i], quarantine.Standing{Surplus: true, Exact: exact})
 		}
 		return err
 	}

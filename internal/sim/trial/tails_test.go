@@ -287,10 +287,10 @@ func TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff(test *testing.T) {
 			}
 		}
 		h, pause := r.stores[0], 2*shortWindow
-		surplus := quarantine.Surplus{Group: r.firstGroup(), Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
-			err := apply(entryOf(&entries[0]), true, false)
+		surplus := quarantine.Surplus{Group: r.firstGroup(), Dir: "aside", Replay: func(apply func([]byte, quarantine.Standing) error) error {
+			err := apply(entryOf(&entries[0]), quarantine.Standing{Surplus: true})
 			sched.Sleep(h.node.Agent.Runtime, pause)
-			return cmp.Or(err, apply(entryOf(&entries[1]), true, false))
+			return cmp.Or(err, apply(entryOf(&entries[1]), quarantine.Standing{Surplus: true}))
 		}}
 		r.await("salvaging", recoveryLimit, func() error {
 			return r.ask(h, func() error {

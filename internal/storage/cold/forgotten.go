@@ -15,8 +15,8 @@ import (
 
 // If every disk is put back to an older copy, only the bucket shows what the group stored afterwards. That is a forgotten history. Each
 // manifest names the last log entry that stored points, as a router's acknowledgment does, so the group can declare a loss if its log
-// lacks that entry. A manifest belongs to a forgotten history, and not to a rival, if it is from this site, was written before the
-// process started, and continues from the group's last manifest.
+// lacks that entry. A manifest belongs to a forgotten history, and not to a rival, if it is from this site and continues from the group's
+// last manifest, unless the group can have forgotten nothing since it was written.
 
 // forgotten holds the last manifest of each forgotten history, until the group has declared what that history stored. There may be
 // several, since disks can be put back more than once.
@@ -27,17 +27,20 @@ type forgotten struct {
 
 type history struct {
 	last catalog.Catalog
-	due  time.Duration // the elapsed time from which its loss may be declared
+	// portrait is that of the manifest. resumable is set if the group was rebuilt, and gets that history's tables only by resuming it.
+	portrait  *cluster.Portrait
+	resumable bool
+	due       time.Duration // the elapsed time from which its loss may be declared
 }
 
 // recall records a manifest from the Keeper's first listing, if it may belong to a forgotten history.
-func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
-	ours, f := k.catalog, &k.rivals.forgotten
+func (k *Keeper) recall(manifest *catalog.Manifest, now time.Duration) {
+	ours, theirs, f := k.catalog, &manifest.Catalog, &k.rivals.forgotten
 	if theirs.Receipt.Site != k.group.Receipt().Site || theirs.Revision < f.rivalAt || !k.goesOnFrom(theirs, ours.Receipt.Announced) ||
 		slices.ContainsFunc(f.histories, func(h history) bool { return h.last.Committed(theirs.Stamp()) }) {
 		return
 	}
-	if k.whileRunning(theirs.Receipt) {
+	if k.whileRunning(theirs.Receipt) && k.seamSinceManifest() == 0 {
 		f.rivalAt = theirs.Revision
 		f.histories = slices.DeleteFunc(f.histories, func(h history) bool { return h.last.Revision <= f.rivalAt })
 		return
@@ -47,7 +50,8 @@ func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
 	if ours.Written == 0 || theirs.Written-ours.Written < int64(objstore.QuietPeriods*k.ages.period) {
 		due += silentPeriods * k.ages.period
 	}
-	f.histories = append(slices.DeleteFunc(f.histories, func(h history) bool { return theirs.Committed(h.last.Stamp()) }), history{*theirs, due})
+	recalled := history{last: *theirs, portrait: manifest.Cluster, resumable: ours.SurvivedAt(k.editor.RebuiltAt()) != nil, due: due}
+	f.histories = append(slices.DeleteFunc(f.histories, func(h history) bool { return theirs.Committed(h.last.Stamp()) }), recalled)
 }
 
 // whileRunning reports whether a manifest was written since the process started. A manifest dated in the future does not count, since it
@@ -57,9 +61,17 @@ func (k *Keeper) whileRunning(r catalog.Receipt) bool {
 	return age >= 0 && age < k.tier.Runtime.Elapsed()-k.tier.started
 }
 
-// Vouched reports whether some leader has compared the group's log with the bucket since this process started. Every leader does that
-// before it writes a manifest. Vouched may be called from any task.
-func (k *Keeper) Vouched(c *catalog.Catalog) bool { return k.whileRunning(c.Receipt) }
+// seamSinceManifest returns the newest seam since the group's last manifest, or 0. After one, it proves nothing that this
+// process has run on: the group may be going on from the other members' old disks.
+func (k *Keeper) seamSinceManifest() uint64 {
+	return k.group.SeamSince(k.editor.Catalog().Receipt.Ancestry)
+}
+
+// Vouched reports whether some leader has compared the group's log with the bucket since this process started, and since the group can last
+// have forgotten anything. Every leader does that before it writes a manifest. Vouched may be called from any task.
+func (k *Keeper) Vouched(c *catalog.Catalog) bool {
+	return k.whileRunning(c.Receipt) && k.group.SeamSince(c.Receipt.Ancestry) == 0
+}
 
 // reckon has the losses of the forgotten histories declared, and returns catalog.ErrOvertaken until all are. The group must write no
 // manifest before then, since that would hide those histories from the next leader.
@@ -68,11 +80,13 @@ func (k *Keeper) reckon() error {
 	// A rebuilt group is about to take up its lost history, imports and all, unless it waits for an operator's choice.
 	resuming := k.catalog.SurvivedAt(k.editor.RebuiltAt()) != nil && len(k.Histories("")) == 0
 	f.histories = slices.DeleteFunc(f.histories, func(h history) bool {
-		imports := lostImports(k.catalog, &h.last)
-		return k.group.Accounts(h.last.Receipt.LastAck) && (imports.ID == 0 || !resuming && k.tier.Runtime.Elapsed() >= h.due && k.group.Declare(imports))
+		imports, due := lostImports(k.catalog, &h.last), k.tier.Runtime.Elapsed() >= h.due
+		return k.accountsForTables(&h, due) && k.group.Accounts(h.last.Receipt.LastAck) && (imports.ID == 0 || !resuming && due && k.group.Declare(imports))
 	})
-	imported := k.onlyImported()
-	k.health.update(func(h *Health) { h.searched, h.Doubts, h.Imported = true, len(f.histories) > 0, imported })
+	imported, only := k.onlyImported()
+	k.health.update(func(h *Health) {
+		h.searched, h.searchedUnder, h.Doubts, h.OnlyImports, h.Imported = true, k.rivals.seam, len(f.histories) > 0, only, imported
+	})
 	if len(f.histories) == 0 {
 		return nil
 	}
@@ -82,17 +96,28 @@ func (k *Keeper) reckon() error {
 	return catalog.ErrOvertaken
 }
 
-// onlyImported returns the time into which the forgotten histories have imported. It is empty if one has stored other points too.
-func (k *Keeper) onlyImported() point.Span {
+// accountsForTables reports whether the group has a history's labels and exchanges, has marked them as missing, or is not to take them.
+// It marks them if that is due.
+func (k *Keeper) accountsForTables(h *history, due bool) bool {
+	record := k.tier.record()
+	edit, lacks := LostTables(k.folder, k.catalog, VersionsOf(&h.last))
+	if !lacks || h.resumable || ruledOut(&record, &h.last, h.portrait) {
+		return true
+	}
+	return due && !record.Unsettled() && k.edit(edit) == nil
+}
+
+// onlyImported reports whether there are forgotten histories, and none has stored points but by imports of cold time. It returns that time.
+func (k *Keeper) onlyImported() (point.Span, bool) {
 	span := point.Span{From: math.MaxInt64}
 	for _, h := range k.rivals.forgotten.histories {
 		if !k.group.Accounts(h.last.Receipt.LastAck) {
-			return point.Span{}
+			return point.Span{}, false
 		}
 		imports := lostImports(k.catalog, &h.last)
 		span.From, span.To = min(span.From, imports.From), max(span.To, imports.Until)
 	}
-	return span
+	return span, len(k.rivals.forgotten.histories) > 0
 }
 
 // lostImports returns the known loss of the cold time into which a forgotten history has imported since the group's last manifest. It has

@@ -19,14 +19,16 @@ type Health struct {
 	Marked bool
 	// Rival names a recent manifest of a copy of the cluster.
 	Rival string
-	// Doubts says that the bucket shows points which the group may have forgotten, and no known loss has been declared for them yet.
+	// Doubts says that the bucket shows data which the group may have forgotten, and no loss has been declared for it yet.
 	Doubts bool
-	// Imported is the time that those points lie in, if imports of cold time brought them all. It is empty otherwise.
-	Imported point.Span
+	// OnlyImports says that imports of cold time, labels or exchanges brought all that. Imported is the time of their points.
+	OnlyImports bool
+	Imported    point.Span
 	// Undecided says that the group was rebuilt, and waits for an operator to choose its history.
 	Undecided bool
-	// searched says that the Keeper has looked for such points.
-	searched bool
+	// searched says that the Keeper has looked for such data. It has to look again after any seam but searchedUnder.
+	searched      bool
+	searchedUnder uint64
 	// borrowers names the restored clusters for whose loans the last sweep left dead objects.
 	borrowers string
 	// away says that the bucket belongs to another site than the Keeper's own, which is site.
@@ -72,7 +74,7 @@ func (h Health) Problems() (problems []cluster.Problem) {
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
 	}
 	if h.Doubts {
-		add("reclaiming", "The cold store shows points that a group lacks, as after its disks were put back. Its reads fail or are unverified until it has told that from a "+
+		add("reclaiming", "The cold store shows data that a group lacks, as after its disks were put back. Its reads fail or are unverified until it has told that from a "+
 			"copy of the cluster, which takes up to a late window.")
 	}
 	if h.Undecided {
@@ -117,6 +119,9 @@ func (s *sharedHealth) update(change func(*Health)) {
 func (k *Keeper) Health() (h Health) {
 	k.health.update(func(current *Health) { h = *current })
 	h.Refused = h.Refused || h.blankRefused && len(k.editor.Catalog().Unsettled) > 0
+	if seam := k.seamSinceManifest(); seam != 0 && seam != h.searchedUnder {
+		h.searched = false
+	}
 	h.Undecided = len(k.Histories("")) > 0
 	return h
 }

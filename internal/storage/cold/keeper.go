@@ -52,6 +52,9 @@ type Group interface {
 	Receipt() catalog.Receipt
 	Accounts(cluster.LastAck) bool
 	Heed(cluster.LastAck)
+	// SeamSince returns the id of the newest leadership that a voter on an old disk may have elected, if that is later than an earlier
+	// ancestry of the log. Otherwise it returns 0.
+	SeamSince(*cluster.Ancestry) uint64
 	// FirstLabels returns the files with which the group was restored.
 	FirstLabels() (catalog.FirstTables, error)
 }
@@ -91,6 +94,7 @@ type Keeper struct {
 	rivals     rivals
 	fork       fork
 	watchDue   time.Duration
+	tablesDue  time.Duration // when to look for a missing table again
 	lateDue    time.Duration // when new postings may next be copied
 
 	settler  settler
@@ -115,6 +119,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *admit.Sched
 		chore{name: "reopening", run: k.reopen},
 		chore{name: "watch", run: k.watch, pressing: func() bool { return k.Health().Searching() }},
 		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
+		chore{name: "search for labels", run: k.takeTablesBack},
 		chore{name: "handover", run: k.handOverInTurn},
 		chore{name: "expiry", run: k.expire},
 		chore{name: "strays", run: (&evictor{keeper: k}).evictSome},

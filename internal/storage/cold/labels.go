@@ -35,10 +35,16 @@ func (b impatient) ReadAt(name string, p []byte, offset int64) error {
 }
 
 // Relabel uploads the next version of the labels or the exchanges, reads it back and commits it. The new version is the present one plus the import's
-// batches, or only those batches if replace is set. A group must run only one Relabel at a time.
+// batches, or only those batches if replace is set.
 func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *admit.Scheduler, work labels.Import, replace bool) (version uint64, tally labels.Tally, err error) {
+	t.relabelling.Acquire(1, sched.Forever)
+	defer t.relabelling.Release(1)
 	k := t.newKeeper(g, editor, nil, catalog.Labelling)
-	k.settings, k.catalog, k.ages = g.Settings(), editor.Catalog(), agesOf(g.Settings())
+	k.renew()
+	// A version that was made from an outdated one would hide that the group has forgotten an import.
+	if _, err := k.lookAround(); err != nil {
+		return 0, tally, err
+	}
 	if err := k.publishEmpty(); err != nil {
 		return 0, tally, err
 	}
@@ -123,7 +129,7 @@ func missingTable(folder string, c *catalog.Catalog, exchanges bool, version uin
 	return file
 }
 
-// LostTables returns the edit that marks as missing each table of which control knows a later version than a catalog has. It reports
+// LostTables returns the edit that marks as missing each table of which a later version is known than a catalog has. It reports
 // false if there is none.
 func LostTables(folder string, c *catalog.Catalog, known cluster.Tables) (edit catalog.Edit, found bool) {
 	missing := func(exchanges bool, version uint64) *segment {

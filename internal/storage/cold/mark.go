@@ -31,7 +31,7 @@ func (k *Keeper) claim() error {
 // watch checks the bucket once in ages.watch, so that Health stays current while there is nothing to write.
 func (k *Keeper) watch() (bool, error) {
 	now := k.tier.Runtime.Elapsed()
-	if now < k.watchDue {
+	if now < k.watchDue && !k.Health().Searching() {
 		return false, nil
 	}
 	var err error

@@ -16,6 +16,7 @@ import (
 // rivals is what one Keeper has seen of manifests that its log did not commit.
 type rivals struct {
 	looked bool
+	seam   uint64              // the last seam after which it has begun anew
 	latest map[uint64]sighting // by writer
 	// blindUntil is when a rival has had time to show itself after the bucket was unreachable.
 	blindUntil time.Duration
@@ -39,6 +40,9 @@ func (r *rivals) blindAt(now time.Duration, a ages) {
 // noteRivals records the newest manifest of each writer that the log does not know. It needs a list of all the group's manifests.
 func (k *Keeper) noteRivals(manifests []objstore.Object) error {
 	r, now, current := &k.rivals, k.tier.Runtime.Elapsed(), k.editor.Catalog()
+	if seam := k.seamSinceManifest(); seam != 0 && seam != r.seam {
+		r.seam, r.looked, r.latest = seam, false, map[uint64]sighting{}
+	}
 	newest := map[uint64]objstore.Object{}
 	for _, o := range manifests {
 		if !current.Committed(o.Stamp) {
@@ -103,7 +107,7 @@ func (k *Keeper) sight(o objstore.Object, now time.Duration) (sighting, error) {
 	case err == nil && theirs.Written > 0:
 		s.writtenAt -= time.Duration(max(0, k.group.Aged()-objstore.WrittenAt(theirs)))
 		s.local = theirs.Receipt.Site == k.group.Receipt().Site
-		k.recall(&theirs.Catalog, now)
+		k.recall(theirs, now)
 	}
 	return s, err
 }

@@ -80,7 +80,9 @@ type verdict struct {
 	// folder holds any data.
 	lastManifest       uint64
 	contested, settled bool
-	lent               objstore.Lent
+	// seeksTable is set while the group may lack its labels or exchanges, which any file of those or any other history may lead to.
+	seeksTable bool
+	lent       objstore.Lent
 	// restorable is the bucket's newest manifest, if that is from before the catalog's last change.
 	restorable *catalog.Manifest
 }
@@ -101,6 +103,9 @@ func (v *verdict) deletes(o objstore.Object) bool {
 // spares reports whether the bucket still needs a dead object, as a last copy or for a restore.
 func (v *verdict) spares(o objstore.Object) bool {
 	replaced := o.Revision > v.unsoundFrom
+	if v.seeksTable && (o.Until == catalog.LabelsUntil || o.Manifest && !v.catalog.Committed(o.Stamp)) {
+		return true
+	}
 	return (!replaced || v.restorable != nil && v.restorable.InBucket(o.Owner)) && o.Until > v.by.RetainedFrom
 }
 
@@ -189,6 +194,7 @@ func (s *sweeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, erro
 		return nil, err
 	}
 	v := &verdict{Keeper: k, by: earlier, held: held, contested: k.contested(), settled: k.settled(), lent: lent}
+	v.seeksTable = len(k.rivals.forgotten.histories) > 0 || slices.ContainsFunc(k.catalog.Labels, isMissing)
 	for _, live := range catalog.FilesOf(k.catalog) {
 		if live.Source == "" && (live.Damaged || held.lacks(live)) {
 			v.unsoundFrom = max(v.unsoundFrom, live.Revision())

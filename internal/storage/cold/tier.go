@@ -38,7 +38,9 @@ type Tier struct {
 	lists   *summary.Cache
 	readers *block.LRU[string, any] // a *block.Reader or a *summary.File for each file name
 	uploads *sched.Semaphore
-	bulk    *requestQueue
+	// relabelling is held while a version of the labels or exchanges is made, since a group has one intent for that.
+	relabelling *sched.Semaphore
+	bulk        *requestQueue
 	// connections is shared by all the queues of reads, of which there have been so many.
 	connections *admit.Budget
 	queues      atomic.Int64
@@ -71,7 +73,7 @@ type Tier struct {
 // NewTier returns a Tier whose caches of indexes hold about cacheBytes at most.
 func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	t := &Tier{
-		Store: objstore.New(rt, b), uploads: sched.NewSemaphore(rt, uploadsAtOnce),
+		Store: objstore.New(rt, b), uploads: sched.NewSemaphore(rt, uploadsAtOnce), relabelling: sched.NewSemaphore(rt, 1),
 		pages: block.NewCache(cacheBytes / 4), lists: summary.NewCache(cacheBytes / 4),
 		readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows, minBesideRows: minBesideRows,
 		connections: admit.NewBudget(rt, "connections", connections), started: rt.Elapsed(), writers: map[uint64]bool{},

@@ -79,6 +79,18 @@ func (m *Replica) Accounts(lastAck cluster.LastAck) bool { return m.replica.Acco
 // Heed implements cold.Group.
 func (m *Replica) Heed(lastAck cluster.LastAck) { m.replica.Heed(lastAck) }
 
+// SeamSince implements cold.Group.
+func (m *Replica) SeamSince(earlier *cluster.Ancestry) uint64 {
+	for _, l := range slices.Backward(m.replica.Lineage()) {
+		if earlier != nil && slices.ContainsFunc(earlier.Leaderships, func(a cluster.Ancestor) bool { return a.ID == l.ID }) {
+			break
+		} else if !l.Seamless() {
+			return l.ID
+		}
+	}
+	return 0
+}
+
 // Declare implements cold.Group. The node's reports take the known loss to control.
 func (m *Replica) Declare(loss cluster.KnownLoss) bool {
 	m.undeclared.Store(&loss)

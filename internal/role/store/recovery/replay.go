@@ -23,17 +23,20 @@ type replayer struct {
 
 func (v *salvager) replay(surplus quarantine.Surplus) error {
 	r := &replayer{salvager: v, fromState: len(surplus.State) > 0}
-	return surplus.Replay(func(data []byte, isSurplus, exact bool) error {
+	return surplus.Replay(func(data []byte, standing quarantine.Standing) error {
 		v.job.Yield()
-		r.surplus, r.exact = isSurplus, exact
-		if isSurplus {
+		r.surplus, r.exact = standing.Surplus, standing.Exact
+		if r.surplus {
 			v.engine.RaiseFloor(surplus.Parting.Floor) // the entries that had raised it may not be among these
 		}
 		e, err := entry.Decode(data)
 		if err != nil {
 			return r.unreadable(err)
 		}
-		return e.Visit(r)
+		if err = e.Visit(r); standing.Committed {
+			v.proven = v.catalog
+		}
+		return err
 	})
 }
 

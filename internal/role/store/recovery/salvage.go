@@ -76,6 +76,7 @@ type salvager struct {
 	job       *admit.Job
 	engine    *hot.Engine
 	catalog   *catalog.Catalog // the copy's, as far as its log has been replayed
+	proven    *catalog.Catalog // the same, as far as that log is known to be committed
 	waiting   map[destination]*batch.Points
 	changes   trail.Batcher        // those that wait for their points to be sent
 	erasures  catalog.ErasureTable // all that may hide a point of the copy
@@ -166,7 +167,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 		return v.leftover, err
 	}
 	defer v.engine.Close()
-	v.catalog, v.damaged = v.engine.Catalog(), damaged
+	v.catalog, v.proven, v.damaged = v.engine.Catalog(), v.engine.Catalog(), damaged
 	if v.erasures, err = v.findErasures(); err != nil {
 		return v.leftover, err
 	}
@@ -194,6 +195,9 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	}
 	if err == nil {
 		err = v.compareImports(surplus.Parting.Floor)
+	}
+	if err == nil {
+		err = v.compareTables()
 	}
 	if err == nil && v.deferred {
 		err = quarantine.NotYet(settings.LateWindow / salvageRetries)
@@ -258,48 +262,6 @@ func (v *salvager) offerCheckpoint(parting durable.Floors) error {
 		err = v.sendAll()
 	}
 	return err
-}
-
-// compareCold removes from the leftover the time that went cold in the copy's own history, as far as the group has that cold data too.
-func (v *salvager) compareCold() error {
-	if v.leftover.Until == 0 || v.leftover.From >= v.catalog.Below {
-		return nil
-	}
-	theirs, err := v.groupsCatalog(v.group)
-	if err != nil {
-		return err
-	}
-	if theirs.SurvivedAt(v.agent.View().Groups[v.group].RebuiltAt) != nil {
-		v.deferred = true // the group may yet find it in the bucket
-	}
-	if v.leftover.From = max(v.leftover.From, theirs.Shares(v.catalog)); v.leftover.From >= v.leftover.Until {
-		v.leftover = quarantine.Leftover{}
-	}
-	return nil
-}
-
-// compareImports adds to the leftover the cold time into which the copy's history has imported since some time, if the group was
-// rebuilt without that, and has not found it in the bucket.
-func (v *salvager) compareImports(since int64) error {
-	rebuiltAt := v.agent.View().Groups[v.group].RebuiltAt
-	imports := slices.DeleteFunc(slices.Clone(v.catalog.Rewritten), func(t catalog.RewrittenTime) bool { return t.Imported <= since })
-	if len(imports) == 0 || rebuiltAt == v.rebuiltAt {
-		return nil
-	}
-	theirs, err := v.groupsCatalog(v.group)
-	if err != nil {
-		return err
-	}
-	for _, t := range imports {
-		switch {
-		case theirs.HasImport(t, v.catalog):
-		case theirs.SurvivedAt(rebuiltAt) != nil:
-			v.deferred = true
-		default:
-			v.leftover.Cover(t.From, t.To)
-		}
-	}
-	return nil
 }
 
 // scanOnTime offers and sends the points of some time that came on time.

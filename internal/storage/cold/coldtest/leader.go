@@ -27,6 +27,7 @@ type Leader struct {
 	Added, ClashAt int64             // see StoreLate
 	Asked          cluster.KnownLoss // the last that was to be declared
 	Declares       bool
+	Seam           uint64 // see SeamSince
 }
 
 func (l *Leader) ID() (string, string) {
@@ -69,6 +70,9 @@ func (l *Leader) Accounts(lastAck cluster.LastAck) bool {
 }
 
 func (l *Leader) Heed(lastAck cluster.LastAck) { l.Lacked = lastAck.Stamp }
+
+// SeamSince implements cold.Group.
+func (l *Leader) SeamSince(*cluster.Ancestry) uint64 { return l.Seam }
 
 // FirstLabels implements cold.Group.
 func (l *Leader) FirstLabels() (catalog.FirstTables, error) { return catalog.FirstTables{}, nil }

@@ -1,0 +1,26 @@
+package trial
+
+// forgettingBugs each let old disks drop something that was acknowledged.
+var forgettingBugs = []bug{
+	{"salvage compares no imports", directed(trialFolder, "TestOnlyTheThirdDiskShowsAForgottenImport"), []edit{
+		{"role/store/recovery/catalogs.go", "if len(imports) == 0 {", "if len(imports) == 0 || rebuiltAt == v.rebuiltAt {"},
+	}},
+	{"salvage compares no tables", directed(trialFolder, "TestForgottenTablesThatNoManifestNamesAreRefused"), []edit{
+		{"role/store/recovery/catalogs.go", "|| !view.RecordsOrders() ||", "|| true ||"},
+	}},
+	{"a store that ran on vouches for its group", directed(trialFolder, "TestOnlyTheBucketShowsAForgottenImportToAStoreThatRanOn"), []edit{
+		{"role/store/recovery/reclaim.go", "} else if !l.Seamless() {", "} else if false {"},
+	}},
+	{"doubt only hot time while the bucket is away", directed(trialFolder, "TestAForgottenImportIsDoubtedWhileNeitherTheBucketNorTheThirdDiskAnswers"), []edit{
+		{"role/store/doubts.go", "unverified.From = 0", "_ = unverified"},
+	}},
+	{"a manifest's tables do not count", directed(trialFolder, "TestForgottenTablesComeBackFromTheBucketAlone"), []edit{
+		{"storage/cold/forgotten.go", "if !lacks || h.resumable", "if !lacks || true || h.resumable"},
+	}},
+	{"take no table back", directed(trialFolder, "TestForgottenTablesComeBackWithTheThirdDisk"), []edit{
+		{"storage/cold/lost_tables.go", "return last, newest != nil", "return last, false"},
+	}},
+	{"sweep the files of a missing table", directed("storage/cold", "TestTheSweepKeepsWhatMayLeadToAMissingTable"), []edit{
+		{"storage/cold/sweep.go", "if v.seeksTable && ", "if false && "},
+	}},
+}
