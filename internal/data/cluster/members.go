@@ -112,6 +112,21 @@ type Group struct {
 	// declared or accepted.
 	LossChangedAt int64 `json:"ReckonedAt,omitempty"`
 	AcceptedAt    int64 `json:",omitempty"`
+
+	Unchecked Unchecked `json:",omitzero"`
+}
+
+// Unchecked has the disks from which a group has mended a bad one, until each is known not to have been an old copy itself.
+type Unchecked struct {
+	Disks []NodeDisk
+	// Margin is how many of them must prove old for a majority to have been bad at once.
+	Margin int
+}
+
+// NodeDisk names a disk and its node.
+type NodeDisk struct {
+	Node string
+	Disk uint64
 }
 
 // RebuiltAfter returns when the group was first rebuilt after the rebuilding at a time, or timeline.Open.

@@ -29,6 +29,10 @@ type Report struct {
 	NotedScheme timeline.Version
 	// Forgetful is set by a store that leads a group of which the cold store shows a later history.
 	Forgetful bool
+	// Unchecked is set by a store until all who may have seen its disk get further have said that they have not. RanOld is the last
+	// identity under which its disk had run before it was exposed as an old copy, or 0.
+	Unchecked bool
+	RanOld    uint64
 }
 
 // AsideReport describes a copy of a replica that the node has set aside.

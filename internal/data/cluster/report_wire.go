@@ -14,8 +14,8 @@ import (
 // Reports are binary because the control leader decodes one from every node each second. Their layout is in
 // docs/formats/consensus.md.
 
-// A cluster sends reports of reportVersion from FormatFront on, and of baseReportVersion until then.
-const baseReportVersion, reportVersion, bundleVersion = 4, 5, 4
+// A cluster sends reports of reportVersion from FormatUnchecked on, of frontReportVersion from FormatFront on, and of baseReportVersion until then.
+const baseReportVersion, frontReportVersion, reportVersion, bundleVersion = 4, 5, 6, 4
 
 var errBadReport = errors.New("a report is malformed, or of a version that this program does not know")
 
@@ -24,6 +24,8 @@ func (r *Report) Encode(format Format) []byte {
 	c := coder{version: reportVersion}
 	if format < FormatFront {
 		c.version = baseReportVersion
+	} else if format < FormatUnchecked {
+		c.version = frontReportVersion
 	}
 	c.data = append(make([]byte, 0, 1024), c.version)
 	r.code(&c)
@@ -98,6 +100,10 @@ func (r *Report) code(c *coder) {
 		for kind := range r.Usage.Work {
 			numbers(c, &r.Usage.Work[kind])
 		}
+	}
+	if c.version > frontReportVersion {
+		c.flag(&r.Unchecked)
+		numbers(c, &r.RanOld)
 	}
 }
 

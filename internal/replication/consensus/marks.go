@@ -18,6 +18,7 @@ import (
 // An old copy of a disk has the right identity, but has forgotten votes and entries. Package insync keeps one such disk from doing
 // harm. This file detects it, so that it is replaced: every message carries its sender's mark, peers remember the highest, and a node
 // that starts asks them. It waits a little for their answers, which makes it less likely that several old disks go on together.
+// A disk that is exposed only after it has run tells control so, since a replica may have been copied from it meanwhile.
 
 const (
 	// clearTimeout is how long a starting node waits for peers that do not answer.
@@ -29,8 +30,6 @@ const (
 	markAskPause   = 100 * time.Millisecond
 	// lateAskPause is the pause between questions once the node runs without a peer's answer.
 	lateAskPause = time.Second
-	// lateAskRound outlasts a question that goes unanswered and the pause after it, with a second to spare.
-	lateAskRound = markAskTimeout + lateAskPause + time.Second
 	bootsKept    = 256
 )
 
@@ -43,12 +42,17 @@ type marks struct {
 	before  map[uint64]cluster.Mark
 	unsaved map[uint64]bool
 	leaving uint64 // the disk that is being given up
+	// unasked are the observers that have not answered in this boot or, until the disk is cleared, in the one before.
+	unasked []string
+	ranOld  uint64 // as in a cluster.Report
 }
 
 func (m *marks) load(n *durable.Notes, self durable.Identity, synced uint64) {
 	if m.earlier = self.Boots; len(m.earlier) > 0 {
 		m.earlier[len(m.earlier)-1].Synced = synced
 	}
+	m.ranOld = self.RanOld
+	n.Read(unaskedKey, &m.unasked)
 	m.seen, m.before, m.unsaved = map[uint64]cluster.Mark{}, map[uint64]cluster.Mark{}, map[uint64]bool{}
 	for _, key := range n.Keys(markKey) {
 		var mark cluster.Mark
@@ -79,6 +83,30 @@ func (h *Host) Mark() cluster.Mark {
 
 // Disk returns the identity of this disk, or 0 until it is cleared.
 func (h *Host) Disk() uint64 { return h.Mark().Disk }
+
+// Unchecked reports whether some observer has yet to say how far it had seen the disk get.
+func (h *Host) Unchecked() bool {
+	h.marks.mu.Lock()
+	defer h.marks.mu.Unlock()
+	return len(h.marks.unasked) > 0 || h.marks.leaving == h.marks.own.Disk
+}
+
+// RanOld returns that of a cluster.Report.
+func (h *Host) RanOld() uint64 {
+	h.marks.mu.Lock()
+	defer h.marks.mu.Unlock()
+	return h.marks.ranOld
+}
+
+// noteUnasked records the observers that have not answered, also for the next boot.
+func (h *Host) noteUnasked(addrs []string) {
+	h.marks.mu.Lock()
+	defer h.marks.mu.Unlock()
+	if !slices.Equal(h.marks.unasked, addrs) {
+		h.marks.unasked = slices.Clone(addrs)
+		h.wal.Write(nil, []wal.Note{durable.Note(unaskedKey, addrs)}, nil)
+	}
+}
 
 // NoteMark remembers how far another node's disk has come.
 func (h *Host) NoteMark(mark cluster.Mark) {
@@ -154,14 +182,14 @@ func (m *marks) remembers(seen cluster.Mark) bool {
 func (h *Host) clearDisk(view *cluster.View, control []string) {
 	earlier := h.marks.earlier
 	if len(earlier) == 0 {
-		h.forget(0, "", 0)
+		h.forget(0, "", false)
 		return
 	}
 	last := earlier[len(earlier)-1]
 	var mu sync.Mutex
 	var answered sched.Watch
 	observers := h.observers(view, control)
-	waiting, behind, cleared := slices.Clone(observers), "", false
+	waiting, unasked, behind, cleared, ran := slices.Clone(observers), h.marks.unasked, "", false, false
 	for _, addr := range observers {
 		h.Runtime.Go(func() {
 			seen := h.askMark(addr, last.Disk)
@@ -169,10 +197,12 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 			defer mu.Unlock()
 			waiting = slices.DeleteFunc(waiting, func(other string) bool { return other == addr })
 			if !h.marks.remembers(seen) {
-				behind = addr + " has seen this disk further along, so it is an old copy"
+				behind, ran = addr+" has seen this disk further along, so it is an old copy", ran || slices.Contains(unasked, addr)
 				if cleared && h.Disk() == last.Disk {
-					h.forgetSoon(behind, h.restAfterExposure(addr))
+					h.forgetSoon(behind, true)
 				}
+			} else if cleared && behind == "" && h.Disk() == last.Disk {
+				h.noteUnasked(waiting)
 			}
 			answered.Changed()
 		})
@@ -190,22 +220,26 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 	}
 	await(clearTimeout-controlTimeout, observers)
 	boot := cluster.Mark{Disk: last.Disk, Boot: last.Boot + 1, Nonce: h.Runtime.Rand()}
-	h.writeAndWait(durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})}))
+	boots := slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})
+	h.writeAndWait(durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: boots, RanOld: h.RanOld()}))
 	mu.Lock()
-	reason := behind
+	reason, ranOld := behind, ran
 	if cleared = true; reason == "" {
+		h.noteUnasked(waiting) // The log is in order, so this is on the disk before anything that the boot acknowledges.
 		h.marks.begin(boot)
 	}
 	mu.Unlock()
 	if reason != "" {
-		h.forget(0, reason, 0)
+		h.forget(0, reason, ranOld)
 	}
 }
 
-func (m *marks) giveUp(disk uint64) {
+func (m *marks) giveUp(disk uint64, ranOld bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.leaving = disk
+	if m.leaving = disk; ranOld {
+		m.ranOld = disk
+	}
 }
 
 // gone reports whether the node is known not to be on a disk, or to be giving it up.
@@ -258,30 +292,19 @@ func (h *Host) askMark(addr string, id uint64) cluster.Mark {
 	}
 }
 
-// restAfterExposure returns how long a running disk that an observer has exposed takes no new replica. Control may be about to expose a
-// second disk of the same groups, whose node has yet to ask again. A replica that was copied from that one meanwhile would keep
-// the group's majority, and nothing would show that both had forgotten a write. A peer needs no such wait, since its log shows that.
-func (h *Host) restAfterExposure(observer string) time.Duration {
-	if slices.Contains(h.observers(h.view.Load(), nil), observer) {
-		return 0
-	}
-	return lateAskRound
-}
-
 // forgetSoon gives up the running disk from a caller that cannot wait.
-func (h *Host) forgetSoon(reason string, rest time.Duration) {
+func (h *Host) forgetSoon(reason string, ranOld bool) {
 	m := &h.marks
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if id := m.own.Disk; id != m.leaving {
 		m.leaving = id
-		h.Runtime.Go(func() { h.forget(id, reason, rest) })
+		h.Runtime.Go(func() { h.forget(id, reason, ranOld) })
 	}
 }
 
-// forget sets every replica aside and takes a new identity. Control then adds the node to its groups anew, but
-// it starts no replica until it has rested.
-func (h *Host) forget(id uint64, reason string, rest time.Duration) {
+// forget sets every replica aside and takes a new identity. Control then adds the node to its groups anew.
+func (h *Host) forget(id uint64, reason string, ranOld bool) {
 	h.roster.Acquire(1, sched.Forever)
 	defer h.roster.Release(1)
 	if h.Disk() != id {
@@ -290,12 +313,11 @@ func (h *Host) forget(id uint64, reason string, rest time.Duration) {
 	if reason != "" {
 		h.Log.Warn("this disk cannot be trusted; the node rejoins with a new identity", "reason", reason)
 	}
-	h.marks.giveUp(h.marks.disk())
+	h.marks.giveUp(h.marks.disk(), ranOld)
 	boot := cluster.Mark{Disk: h.Runtime.Rand() | 1, Boot: 1, Nonce: h.Runtime.Rand()}
-	h.setAside(slices.Concat(h.stored, h.Replicas()), quarantine.Doubt{Reason: reason}, durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}}))
+	self := durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}, RanOld: h.RanOld()}
+	h.setAside(slices.Concat(h.stored, h.Replicas()), quarantine.Doubt{Reason: reason}, durable.Note(durable.SelfKey, self))
 	h.stored = nil
+	h.noteUnasked(nil)
 	h.marks.begin(boot)
-	if rest > 0 {
-		sched.Sleep(h.Runtime, rest)
-	}
 }

@@ -229,7 +229,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 			return
 		}
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
-			r.host.forgetSoon("the leader holds an acknowledgment of entries that are not in the log", 0)
+			r.host.forgetSoon("the leader holds an acknowledgment of entries that are not in the log", r.host.Unchecked())
 			r.stopLocked()
 			return
 		}

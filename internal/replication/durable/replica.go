@@ -89,6 +89,8 @@ func (m Membership) Majority(counts func(id uint64) bool) bool {
 type Identity struct {
 	Name  string // of the node
 	Boots []cluster.Mark
+	// RanOld is as in a cluster.Report.
+	RanOld uint64 `json:",omitempty"`
 }
 
 // Disk returns the disk's id, or 0 if it has never been booted.

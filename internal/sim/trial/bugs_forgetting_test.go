@@ -20,6 +20,15 @@ var forgettingBugs = []bug{
 	{"take no table back", directed(trialFolder, "TestForgottenTablesComeBackWithTheThirdDisk"), []edit{
 		{"storage/cold/lost_tables.go", "return last, newest != nil", "return last, false"},
 	}},
+	{"declare no loss for a disk that is exposed late", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneReachesControlMuchLater"), []edit{
+		{"role/control/unchecked.go", "report.RanOld == d.Disk", "false"},
+	}},
+	{"a restart hides that an old disk has run", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneReachesControlMuchLater"), []edit{
+		{"replication/consensus/marks.go", "ran || slices.Contains(unasked, addr)", "len(unasked) < 0"},
+	}},
+	{"a disk stays unchecked for good", directed(trialFolder, "TestAnOldDiskAfterAnotherWasMendedShowsNoLoss"), []edit{
+		{"role/control/unchecked.go", "!report.Unchecked &&", "false &&"},
+	}},
 	{"sweep the files of a missing table", directed("storage/cold", "TestTheSweepKeepsWhatMayLeadToAMissingTable"), []edit{
 		{"storage/cold/sweep.go", "if v.seeksTable && ", "if false && "},
 	}},

@@ -373,7 +373,9 @@ func TestValuesThatAGroupHasNoRoomToDisputeAreLeftOver(test *testing.T) {
 			for i := range int64(doubt.MaxDisputes + 5) {
 				points.Add(0, []byte("a1"), first+i, []point.Value{point.FromFloat(voltage), point.Missing, point.Missing})
 			}
-			replay := func(apply func([]byte, quarantine.Standing) error) error { return apply(entryOf(&points), quarantine.Standing{Surplus: true, Exact: true}) }
+			replay := func(apply func([]byte, quarantine.Standing) error) error {
+				return apply(entryOf(&points), quarantine.Standing{Surplus: true, Exact: true})
+			}
 			r.check(store.Name, r.ask(store, func() (err error) {
 				leftover, err = store.node.Store.Recovery.Salvage(quarantine.Surplus{Group: r.firstGroup(), Dir: "aside", DisputeClashes: true, Replay: replay})
 				return err
@@ -404,7 +406,9 @@ func TestADisputeOutlivesARestoreAndEndsWithAReplace(t *testing.T) {
 		}
 		store := p.with(cluster.Store)[0]
 		p.must(p.ask(store, func() error {
-			replay := func(apply func([]byte, quarantine.Standing) error) error { return apply(entryOf(&points), quarantine.Standing{Surplus: true, Exact: true}) }
+			replay := func(apply func([]byte, quarantine.Standing) error) error {
+				return apply(entryOf(&points), quarantine.Standing{Surplus: true, Exact: true})
+			}
 			_, err := store.node.Store.Recovery.Salvage(quarantine.Surplus{Group: 1, Dir: "aside", DisputeClashes: true, Replay: replay})
 			return err
 		}))

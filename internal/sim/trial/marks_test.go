@@ -127,9 +127,18 @@ func TestTwoOldDisksThatOnlyControlHasSeenShowALossWhenControlReturns(test *test
 	})
 }
 
-// This is expected to fail. The first disk's replicas are made anew from the second's before control can expose that too.
+// The first disk's replicas are made anew from the second's before control can expose that too.
 func TestTwoOldDisksShowALossThoughOneReachesControlMuchLater(test *testing.T) {
-	declared := false
+	for name, meanwhile := range map[string]func(*trial, *host){
+		"it runs on":       func(*trial, *host) {},
+		"it restarts":      func(t *trial, second *host) { t.takeDown(second, true); t.Sleep(time.Second); second.keptDown-- },
+		"control restarts": func(t *trial, _ *host) { t.restart(t.with(cluster.Control), 0); t.Sleep(4 * witnessTime) },
+	} {
+		test.Run(name, func(test *testing.T) { exposeOneByOne(test, meanwhile) })
+	}
+}
+
+func exposeOneByOne(test *testing.T, meanwhile func(_ *trial, second *host)) {
 	play(test, controlApart(3), func(t *trial) {
 		second := t.with(cluster.Store)[1]
 		mend := t.putTwoDisksBackUnseen()
@@ -137,14 +146,37 @@ func TestTwoOldDisksShowALossThoughOneReachesControlMuchLater(test *testing.T) {
 		mendSecond := t.sever([]*host{second}, t.with(cluster.Control))
 		mend()
 		t.Sleep(4 * witnessTime)
+		meanwhile(t, second)
 		mendSecond()
 		if t.Sleep(6 * witnessTime); second.node.Host.Disk() == disk {
 			test.Error("the second old disk has kept its identity")
 		}
-		declared = t.declaresLoss()
+		if !t.declaresLoss() {
+			test.Error("no loss is declared")
+		}
 	})
-	if !declared {
-		test.Skip("a known issue: no loss is declared")
-	}
-	test.Error("the known issue is gone, so let this test require that")
+}
+
+// The second disk goes back only once the first is mended. It too is exposed only after it has run.
+func TestAnOldDiskAfterAnotherWasMendedShowsNoLoss(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores := t.with(cluster.Store)
+		t.alter(stores[1], (*sim.Disk).Wipe)
+		t.Sleep(2 * witnessTime)
+		t.await("mending the first", recoveryLimit, t.whole)
+		t.Sleep(2 * witnessTime)
+		old, disk, image := stores[0], stores[0].node.Host.Disk(), stores[0].machine.Disk.Copy()
+		mend := t.sever(stores[:1], stores[1:])
+		old.process.Kill()
+		t.Sleep(2 * witnessTime)
+		mendControl := t.isolate(t.with(cluster.Control))
+		t.alter(old, func(d *sim.Disk) { d.Restore(image) })
+		mend()
+		t.Sleep(2 * witnessTime)
+		mendControl()
+		if t.Sleep(6 * witnessTime); old.node.Host.RanOld() != disk {
+			test.Error("the old disk was not exposed late")
+		}
+		t.check("every node", t.noLossDeclared())
+	})
 }

@@ -22,7 +22,9 @@ func TestADisputeOutlivesARestoreFromTheColdStore(t *testing.T) {
 		points.Add(0, []byte("a"), disputed, []point.Value{point.Missing, point.FromFloat(-1), point.Missing})
 		store := p.with(cluster.Store)[0]
 		p.must(p.ask(store, func() error {
-			replay := func(apply func([]byte, quarantine.Standing) error) error { return apply(entryOf(&points), quarantine.Standing{Surplus: true, Exact: true}) }
+			replay := func(apply func([]byte, quarantine.Standing) error) error {
+				return apply(entryOf(&points), quarantine.Standing{Surplus: true, Exact: true})
+			}
 			_, err := store.node.Store.Recovery.Salvage(quarantine.Surplus{Group: 1, Dir: "aside", DisputeClashes: true, Replay: replay})
 			return err
 		}))

@@ -1,0 +1,4 @@
+package cluster
+
+// FormatUnchecked has version 6 of a node's report, and a group's record of the disks that it was mended from.
+const FormatUnchecked Format = 6
