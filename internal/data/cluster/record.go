@@ -150,6 +150,8 @@ type RecordRequest struct {
 	LeftAt uint64 `json:",omitempty"`
 	// Group, if set, asks for that group's manifests instead, whose views are after the revision After.
 	Group timeline.GroupID `json:",omitempty"`
+	// Volume, if set, asks instead for the volume of folded schemes that begins with that version.
+	Volume timeline.Version `json:",omitempty"`
 }
 
 // RecordPage is the answer to a RecordRequest.
@@ -157,6 +159,8 @@ type RecordPage struct {
 	Entries []Order `json:",omitempty"`
 	// Portraits has the newest of each of the group's leaders, with no timeline.
 	Portraits []SitePortrait `json:",omitempty"`
+	// Schemes are those of the volume, if the bucket has it.
+	Schemes []timeline.Scheme `json:",omitempty"`
 	// More is set if later entries were left out, and Reached if the slot After is filled.
 	More, Reached bool `json:",omitempty"`
 }

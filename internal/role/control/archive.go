@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -15,7 +16,7 @@ import (
 )
 
 // Schemes that are folded out of the view stay in full on the control members' disks, one sealed
-// file for each fold. Only the listings and legacyAnswers read them.
+// file for each fold. Imports, the listings and legacyAnswers read them.
 
 // keptSchemes is how many of the newest schemes stay in the view however old they are.
 const keptSchemes = 1024
@@ -41,20 +42,49 @@ func foldSchemes(d *draft) error {
 	return nil
 }
 
-// shelve keeps the volume that the next fold takes from a timeline, and returns the rest.
-func (m *machine) shelve(line *timeline.Timeline) (*timeline.Timeline, error) {
+// fold returns the volume that the next fold takes from a timeline, and the rest.
+func fold(line *timeline.Timeline) (shelved, *timeline.Timeline, error) {
 	next, volume, err := line.Fold()
 	if err != nil {
-		return nil, err
+		return shelved{}, nil, err
 	}
 	entry := shelved{From: volume.Schemes[0].Effective, Until: next.Schemes()[0].Effective, volume: volume}
 	for _, span := range volume.Ended {
 		entry.From = min(entry.From, span.From)
 	}
+	return entry, next, nil
+}
+
+// shelveUpTo keeps the volumes that a later past has folded out of a timeline, if that has them all.
+func (m *machine) shelveUpTo(line *timeline.Timeline, past *timeline.Past) error {
+	var entries []shelved
+	for line.Past().Version < past.Version && len(line.Schemes()) > timeline.FoldStep {
+		entry, rest, err := fold(line)
+		if err != nil {
+			return err
+		}
+		entries, line = append(entries, entry), rest
+	}
+	if line.Past().Hash == past.Hash {
+		m.shelve(entries...)
+	}
+	return nil
+}
+
+// shelve adds those of some volumes to the archive that it lacks.
+func (m *machine) shelve(entries ...shelved) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.archive = append(m.archive, entry)
-	return next, nil
+	for _, entry := range entries {
+		if i, found := findVolume(m.archive, entry.first()); !found {
+			m.archive = slices.Insert(m.archive, i, entry)
+		}
+	}
+}
+
+// findVolume returns the place in an archive of the volume that begins with a version.
+func findVolume(archive []shelved, first timeline.Version) (_ int, found bool) {
+	return slices.BinarySearchFunc(archive, first, func(s shelved, first timeline.Version) int { return cmp.Compare(s.first(), first) })
 }
 
 func (m *machine) volumes() []shelved {
@@ -86,8 +116,8 @@ func (s *shelved) first() (version timeline.Version) {
 	return version
 }
 
-// lackingUntil returns a time above all that the missing volumes cover. Control lacks those that were folded before it was
-// recovered, or restored without them.
+// lackingUntil returns a time above all that the missing volumes cover. A member lacks those that were folded before control was
+// recovered, until it has fetched them.
 func lackingUntil(volumes []shelved, folded timeline.Version) int64 {
 	until, next := int64(timeline.Open), folded+1
 	for _, entry := range slices.Backward(volumes) {
@@ -119,14 +149,19 @@ func (l *leader) history(req cluster.HistoryRequest) (page cluster.HistoryPage, 
 	return page, err
 }
 
-func (l *leader) readVolume(entry shelved) (volume *timeline.Volume, err error) {
-	if entry.volume != nil {
-		return entry.volume, nil
+func (l *leader) readVolume(entry shelved) (*timeline.Volume, error) {
+	volume, err := entry.read(l.machine.fs, l.machine.dir)
+	l.replica.Files.Damage(err)
+	return volume, err
+}
+
+func (s *shelved) read(fs disk.FS, dir string) (volume *timeline.Volume, err error) {
+	if s.volume != nil {
+		return s.volume, nil
 	}
 	var data bytes.Buffer
-	if err = disk.ReadSealed(l.machine.fs, path.Join(l.machine.dir, entry.File), &data); err == nil {
+	if err = disk.ReadSealed(fs, path.Join(dir, s.File), &data); err == nil {
 		err = decode(data.Bytes(), &volume)
 	}
-	l.replica.Files.Damage(err)
 	return volume, err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -115,7 +116,8 @@ func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, er
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{publish: s.publish, fatal: s.agent.Fatal, fs: s.host.FS, dir: dir, archive: saved.Archive}
+	m := &machine{publish: s.publish, fatal: s.agent.Fatal, fs: s.host.FS, dir: dir}
+	m.shelve(saved.Archive...)
 	if saved.Staged != nil {
 		if err := m.stage(saved.Staged); err != nil {
 			return nil, err
@@ -143,10 +145,8 @@ func (m *machine) Apply(encoded []byte) ([]byte, int, error) {
 	if refusal != nil {
 		return []byte(refusal.Error()), 0, nil
 	}
-	if view.Formed() && next.Incarnation == view.Incarnation && next.Timeline.Past().Version > view.Timeline.Past().Version {
-		if _, err := m.shelve(view.Timeline); err != nil {
-			return nil, 0, err
-		}
+	if err := m.shelveUpTo(view.Timeline, next.Timeline.Past()); err != nil {
+		return nil, 0, err
 	}
 	if next.Formed() {
 		m.staged.Store(nil)
@@ -165,7 +165,7 @@ func (m *machine) halt(cause error) error {
 func (m *machine) WantsCheckpoint() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.archive) > 0 && m.archive[len(m.archive)-1].volume != nil
+	return slices.ContainsFunc(m.archive, func(s shelved) bool { return s.volume != nil })
 }
 
 func (m *machine) Crowded() bool { return false }
@@ -199,5 +199,9 @@ func (f *frozen) Write() (encoded []byte, files []string, err error) {
 func (f *frozen) Commit() {
 	f.machine.mu.Lock()
 	defer f.machine.mu.Unlock()
-	copy(f.machine.archive, f.archive)
+	for _, written := range f.archive {
+		if i, found := findVolume(f.machine.archive, written.first()); found {
+			f.machine.archive[i] = written
+		}
+	}
 }

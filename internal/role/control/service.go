@@ -81,7 +81,7 @@ func (s *Service) Start() {
 	handleOrder(s, rpc.KindMaintain, (*leader).maintain)
 	handleOrder(s, rpc.KindAcceptClocks, (*leader).acceptClocks)
 	handleOrder(s, rpc.KindConfigure, (*leader).configure)
-	handle(s, rpc.KindHistory, (*leader).history)
+	rpc.HandleJSON(endpoint, rpc.KindHistory, s.serveHistory)
 	handle(s, rpc.KindPortrait, (*leader).takePortrait)
 	handle(s, rpc.KindFork, (*leader).takeFork)
 	handle(s, rpc.KindTables, (*leader).recordTables)
@@ -91,6 +91,7 @@ func (s *Service) Start() {
 	s.serveEdits()
 	s.rt.Go(s.standby)
 	s.rt.Go(s.watchControl)
+	s.rt.Go(s.keepArchiveWhole)
 	if s.stopwatch.boot.ID != "" {
 		s.rt.Go(func() { s.stopwatch.keep(s.agent) })
 	}

@@ -49,7 +49,10 @@ func (m *machine) stage(p *cluster.Piece) error {
 	}
 	line, err := line.Append(slices.DeleteFunc(slices.Clone(p.Schemes), func(s timeline.Scheme) bool { return s.Version <= line.Version() })...)
 	for err == nil && line.Past().Version < p.Folded && len(line.Schemes()) > timeline.FoldStep {
-		line, err = m.shelve(line)
+		var entry shelved
+		if entry, line, err = fold(line); err == nil {
+			m.shelve(entry)
+		}
 	}
 	if err == nil {
 		m.staged.Store(line)

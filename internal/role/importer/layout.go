@@ -28,34 +28,35 @@ type folded struct {
 // keptFolded is as many stretches of time as a few imports have under way.
 const keptFolded = 16
 
-// foldedIn returns at least the folded partitions that have some of a selector's time.
-func (s *Service) foldedIn(view *cluster.View, sel point.Selector) ([]timeline.Span, error) {
+// foldedIn returns at least the folded partitions that have some of a selector's time. partial is set if control lacks some.
+func (s *Service) foldedIn(view *cluster.View, sel point.Selector) (_ []timeline.Span, partial bool, _ error) {
 	line, a := view.Timeline, &s.archive
 	if sel.From >= line.Past().Effective {
-		return nil, nil
+		return nil, false, nil
 	}
 	a.mu.Lock()
 	recent := a.recent
 	a.mu.Unlock()
 	for _, f := range recent {
 		if f.version == line.Past().Version && f.From <= sel.From && sel.To <= f.To {
-			return line.Backdating().Ceded(slices.Clone(f.spans)), nil
+			return line.Backdating().Ceded(slices.Clone(f.spans)), false, nil
 		}
 	}
 	width := cold.WindowWidth(&view.Settings)
 	span := point.Span{From: point.AlignDown(sel.From, width), To: point.AlignDown(sel.To-1, width) + width}
 	volume, err := s.agent.History(line, span.From, span.To)
-	if err == nil {
+	if err == nil && !volume.Partial {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.recent = append([]folded{{span, line.Past().Version, volume.Ended}}, a.recent[:min(len(a.recent), keptFolded)]...)
 	}
-	return slices.Clone(volume.Ended), err
+	return slices.Clone(volume.Ended), volume.Partial, err
 }
 
 // A layout places points in any time. It is quickest for meters that come in order.
 type layout struct {
-	all []timeline.Span // in order of time
+	all     []timeline.Span // in order of time
+	partial bool            // control lacks some folded schemes of that time
 	// column has the partitions of each id in keys. It is nil before the first look.
 	keys   point.KeyRange
 	column []timeline.Span
@@ -63,7 +64,7 @@ type layout struct {
 
 // layoutOf returns the layout of a range of ids and time.
 func (s *Service) layoutOf(view *cluster.View, sel point.Selector) (*layout, error) {
-	spans, err := s.foldedIn(view, sel)
+	spans, partial, err := s.foldedIn(view, sel)
 	spans = slices.DeleteFunc(spans, func(p timeline.Span) bool { return !sel.Overlaps(p.From, p.Until) || !sel.Touches(p.Keys) })
 	for _, p := range view.Timeline.Touching(sel) {
 		if p.ID != 0 {
@@ -71,7 +72,7 @@ func (s *Service) layoutOf(view *cluster.View, sel point.Selector) (*layout, err
 		}
 	}
 	slices.SortStableFunc(spans, func(a, b timeline.Span) int { return cmp.Compare(a.From, b.From) })
-	return &layout{all: spans}, err
+	return &layout{all: spans, partial: partial}, err
 }
 
 // of returns a meter's partitions in order of time.
@@ -93,6 +94,14 @@ func (l *layout) of(meter []byte) []timeline.Span {
 		}
 	}
 	return l.column
+}
+
+// unplaced returns the fate of points up to some time that have no partition.
+func (l *layout) unplaced(last int64) fate {
+	if l.partial {
+		return fate{last: last, reason: point.SchemeUnsure, cause: lacksScheme}
+	}
+	return fate{last: last, reason: point.TooOld, cause: noScheme}
 }
 
 // narrow returns a refusal for each stretch of a refused span that one group owns. Other groups have judged the rest by themselves.

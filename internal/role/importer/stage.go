@@ -50,7 +50,8 @@ func (s *Staged) Retryable() bool {
 
 // The causes for which a router refuses points.
 const (
-	noScheme    = "control no longer has the schemes of that time, so nothing can be placed there"
+	noScheme    = "no scheme covers that time, so nothing can be placed there"
+	lacksScheme = "control has yet to get the schemes of that time back from the cold store or a former member's disk"
 	inTheFuture = "the timestamp is ahead of cluster time by more than max-future"
 	erased      = cold.ErasedCause + `, if it has consent (in the API, "restores")`
 	notYetSure  = "this router is not yet sure of the scheme at that timestamp"
@@ -288,7 +289,7 @@ func (d *dealer) fateOf(meter []byte, time int64) fate {
 	partitions := d.layout.of(meter)
 	i := sort.Search(len(partitions), func(i int) bool { return partitions[i].Until > time })
 	if i == len(partitions) {
-		return fate{last: end - 1, reason: point.TooOld, cause: noScheme}
+		return d.layout.unplaced(end - 1)
 	}
 	p := &partitions[i]
 	sure := p.Until
@@ -297,7 +298,7 @@ func (d *dealer) fateOf(meter []byte, time int64) fate {
 	}
 	switch {
 	case time < p.From:
-		return fate{last: min(end, p.From) - 1, reason: point.TooOld, cause: noScheme}
+		return d.layout.unplaced(min(end, p.From) - 1)
 	case time >= sure:
 		return fate{last: end - 1, reason: point.SchemeUnsure, cause: notYetSure}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -16,6 +17,10 @@ func (s *Store) serveRecord(_ string, req cluster.RecordRequest) (cluster.Record
 	b, err := s.tier.OpenOther(req.URL)
 	if err != nil {
 		return cluster.RecordPage{}, err
+	}
+	if req.Volume != 0 {
+		schemes, err := backup.ReadSchemes(objstore.New(s.rt, b), req.Cluster, req.Volume)
+		return cluster.RecordPage{Schemes: schemes}, err
 	}
 	return objstore.ServeRecord(s.rt, b, &req)
 }

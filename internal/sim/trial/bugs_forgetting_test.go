@@ -29,6 +29,15 @@ var forgettingBugs = []bug{
 	{"a disk stays unchecked for good", directed(trialFolder, "TestAnOldDiskAfterAnotherWasMendedShowsNoLoss"), []edit{
 		{"role/control/unchecked.go", "!report.Unchecked &&", "false &&"},
 	}},
+	{"shelve no volume of an old view", directed(trialFolder, "TestFoldedSchemesComeBackFromTheViewOnAnOldDisk"), []edit{
+		{"role/control/machine.go", "m.shelveUpTo(view.Timeline, next.Timeline.Past()); err != nil", "error(nil); err != nil"},
+	}},
+	{"fetch no volume", directed(trialFolder, "TestFoldedSchemesComeBackFromTheColdStore"), []edit{
+		{"role/control/archive_mending.go", "m.shelve(lacked...)", "_ = lacked"},
+	}},
+	{"a missing volume makes points too old", directed(trialFolder, "TestFoldedSchemesThatControlLacksRefuseNoImportForGood"), []edit{
+		{"role/importer/layout.go", "if l.partial {", "if false {"},
+	}},
 	{"sweep the files of a missing table", directed("storage/cold", "TestTheSweepKeepsWhatMayLeadToAMissingTable"), []edit{
 		{"storage/cold/sweep.go", "if v.seeksTable && ", "if false && "},
 	}},

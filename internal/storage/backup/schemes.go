@@ -75,6 +75,22 @@ func KeepSchemes(t *objstore.Store, url, clusterID string, folded timeline.Versi
 	return nil
 }
 
+// ReadSchemes returns those of the volume that begins with a version, or none if the bucket lacks it.
+func ReadSchemes(t *objstore.Store, clusterID string, first timeline.Version) (schemes []timeline.Scheme, _ error) {
+	var found []listedVolume
+	err := t.Bucket.List(fmt.Sprintf("%s%s%012d-", clusterID, volumePrefix, first+timeline.FoldStep-1), func(name string, size int64) error {
+		found = append(found, listedVolume{name: name, size: size})
+		return nil
+	})
+	for _, v := range found {
+		var volume *catalog.Volume
+		if volume, err = objstore.ReadWhole(t, v.name, v.size, catalog.DecodeVolume); err == nil {
+			return volume.Schemes, nil
+		}
+	}
+	return nil, err
+}
+
 // lossAfter says that the next volume is gone.
 func lossAfter(clusterID string, volumes []listedVolume) string {
 	return fmt.Sprintf("%v: %s%s%012d-* is gone, so a restored cluster could not list its first schemes",
