@@ -180,7 +180,9 @@ func (q *request) refuseTime(reason point.Outcome, line uint32, stamp int64, vie
 	} else if q.ruledBy == nil {
 		q.ruledBy = &view.Settings
 	}
-	if n := q.refusals.record(reason, cause, line); n != nil {
+	if reason == point.TooOld && stamp >= max(0, view.TooOldBelow()) {
+		q.refusals.record(reason, "the schemes of that time were folded under a shorter hot retention, so only an import can add to it", line)
+	} else if n := q.refusals.record(reason, cause, line); n != nil {
 		n.quote = time.Unix(0, stamp).UTC().Format(time.RFC3339Nano)
 		n.more = fmt.Sprintf("%v (cluster time is %s)%s", limit, time.Unix(0, judged).UTC().Format(time.RFC3339), unitHint(stamp/int64(q.unit), q.unit, judged))
 	}

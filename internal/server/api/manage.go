@@ -179,14 +179,14 @@ func (c SettingsChange) Losses(old cluster.Settings, now time.Time) []string {
 	return losses
 }
 
-// checkMaxAge refuses a new max-age that reaches into cold time, since it would promise writes that the cluster cannot take.
+// checkMaxAge refuses a new max-age that reaches into cold or folded time, since it would promise writes that the cluster cannot take.
 func (m manager) checkMaxAge(change SettingsChange, view *cluster.View) error {
-	if change.MaxAge == nil || *change.MaxAge == view.Settings.MaxAge || change.AllowCold || view.Settings.ColdURL == "" {
+	if change.MaxAge == nil || *change.MaxAge == view.Settings.MaxAge || change.AllowCold {
 		return nil
 	}
 	// Control learns only from the stores' next reports that an import has just made the time before the hot retention cold.
 	const twoReports = 2 * time.Second
-	if *change.MaxAge > view.Settings.HotRetention {
+	if *change.MaxAge > view.Settings.HotRetention && view.Settings.ColdURL != "" {
 		time.Sleep(twoReports)
 	}
 	status, err := m.control.Status()
@@ -195,12 +195,16 @@ func (m manager) checkMaxAge(change SettingsChange, view *cluster.View) error {
 	}
 	next := change.Apply(view.Settings)
 	reach := max(0, view.Clock.Time-int64(next.AgeLimit()))
-	if status.ColdBelow <= reach {
+	from, why := status.ColdBelow, "is cold"
+	if folded := view.Timeline.Past().Effective; folded > from {
+		from, why = folded, "has had its schemes folded, so only an import can add to it"
+	}
+	if from <= reach {
 		return nil
 	}
 	instant := func(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339) }
-	return rpc.Errorf(rpc.Conflict, `That max-age reaches back to %s, but the cluster takes writes only from %s on. Earlier time is cold, and writes there `+
-		`stay too_old. To go ahead, give --yes, or "allow_cold":true in a request.`, instant(reach), instant(status.ColdBelow))
+	return rpc.Errorf(rpc.Conflict, `That max-age reaches back to %s, but the cluster takes writes only from %s on. Earlier time %s, and writes there `+
+		`stay too_old. To go ahead, give --yes, or "allow_cold":true in a request.`, instant(reach), instant(from), why)
 }
 
 func (m manager) configure(r *http.Request) (any, error) {
