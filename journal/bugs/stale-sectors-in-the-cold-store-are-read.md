@@ -12,4 +12,4 @@
 
 **Cost.** About 18 bytes of the catalog for each segment.
 
-**What is left.** A segment from before format 4 has no salt until a merge or an edit rewrites it. Nor have labels until their next import.
+**What is left.** Files from before format 4 had no salt, until [a later fix](stale-sectors-of-an-old-cold-object-are-served.md).

@@ -5,7 +5,20 @@
 **Cause.** Two disks and the witness go back while control is cut off, and the third member has missed the write. Only control can expose them, and each node asks it again every one or two seconds.
 The first was exposed 0.9 s before the second, and its replicas were copied anew in 0.7 s from members that also lacked the write. So the group never lost its majority, no loss was declared, and the write was gone in silence.
 
-**Fix.** A running node that a member of control exposes, and not a peer, starts no replica for 3 s, which outlasts the others' next question. All of seeds 1 to 200 then declare the loss, in all six groups. It costs such a node 3 s of repair.
+**First fix.** A running node that a member of control exposes, and not a peer, starts no replica for 3 s, which outlasts the others' next question. All of seeds 1 to 200 then declare the loss, in all six groups. It costs such a node 3 s of repair.
 
-**Still open.** A timer only narrows the race. If the second store stays cut off from control for longer, the loss is silent as before: `TestTwoOldDisksShowALossThoughOneReachesControlMuchLater` is expected to fail, and the README lists it.
-To close it, control could declare an unproven loss when it exposes a disk from whose group a replica has been copied since that disk's start. That was not tried.
+**That was only a timer.** If the second store stayed cut off from control for longer, the loss was silent as before. A tester who followed the others' leads, a model, then showed that on the real program: 100 points were gone, and health was `ok`.
+
+**Fix.** The timer is gone. While a group has a bad disk, control lists its other disks in the group's record. Each stays there until the mending is over and its node has heard from every observer.
+A node reports a disk that had run before it was exposed. It keeps on disk who had not answered, so a restart in between hides nothing. If the listed disks that prove old make a majority with the bad one, control declares a loss that is not proven.
+
+| Other options, on paper | Why not |
+|---|---|
+| Declare a loss if any replica was copied since the old disk's start | One old disk beside a move would give a false loss |
+| Mend no disk until the other members are checked | One member that is cut off from control would stop repair |
+| Let the node judge by its own view | That view went back with the disk, so an earlier mending looks like a new one |
+| Declare a loss whenever a listed disk changes | Replacing disks one after another would give false losses |
+
+**Test.** `TestTwoOldDisksShowALossThoughOneReachesControlMuchLater`, also with restarts of the store and of control, and `TestAnOldDiskAfterAnotherWasMendedShowsNoLoss`, with planted bugs.
+
+**Cost.** Version 6 of the report, and a few more revisions of a group's record for each bad disk. Repair no longer waits 3 s. The loss covers all earlier time, since nothing dates the old disks. Before cluster format 6 there is neither timer nor record.

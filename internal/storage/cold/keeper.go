@@ -128,6 +128,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *admit.Sched
 		chore{name: "restore", run: k.bringHome},
 		chore{name: "search for sources", run: k.merger.findRemake},
 		chore{name: "merge", run: k.merger.merge},
+		chore{name: "rewriting of labels", run: k.rewriteLabels},
 		chore{name: "gathering", run: k.gather},
 		chore{name: "purge", run: purge.purgeSome},
 		chore{name: "sweep", run: k.sweeper.sweep},

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
@@ -76,14 +77,30 @@ func (t *Tier) withUntiled(others point.Cursor[point.Summaries], segments []segm
 	return block.Merge(scanBlocks[point.Summaries](t, segments, sel), others)
 }
 
-// rewritable returns the newest window that is not all tiled, among those that are sound and in the group's own bucket, or nil.
-func rewritable(c *catalog.Catalog) []segment {
-	for _, window := range slices.Backward(windowsOf(c.Segments)) {
-		if has := catalog.UsageOf(window); has.Damaged == 0 && has.BorrowedBytes == 0 && slices.ContainsFunc(window, untiled) {
+// outdated reports whether a file is due to be rewritten. One from before cluster format 4 has no salt, so stale sectors can pass for its
+// own. That is all of a cluster's history then, so it waits until the sweep may delete what it replaces.
+func (k *Keeper) outdated(s segment) bool {
+	return s.LabelVersion == 0 && untiled(s) || s.Salt == 0 && k.waited()
+}
+
+// rewritable returns the newest window with an outdated segment, among those that are sound and in the group's own bucket, or nil.
+func (k *Keeper) rewritable() []segment {
+	for _, window := range slices.Backward(windowsOf(k.catalog.Segments)) {
+		if has := catalog.UsageOf(window); has.Damaged == 0 && has.BorrowedBytes == 0 && slices.ContainsFunc(window, k.outdated) {
 			return window
 		}
 	}
 	return nil
+}
+
+// rewriteLabels is the chore that replaces an outdated file of labels, by an import of nothing.
+func (k *Keeper) rewriteLabels() (bool, error) {
+	old := catalog.LabelsOf(k.catalog)
+	if old.Name == "" || old.Damaged || old.Source != "" || !k.outdated(old) {
+		return false, nil
+	}
+	_, _, err := k.tier.Relabel(k.group, k.editor, k.scheduler, labels.Import{Batches: []*labels.File{{}}}, false)
+	return true, k.blame(err, old)
 }
 
 func (m *merger) restAfterRewrite(began time.Duration) {

@@ -119,7 +119,7 @@ func (m *merger) nextMerge() (next segment, sources []segment) {
 		}
 	}
 	if sources = m.mergeable(); sources == nil {
-		sources = rewritable(state)
+		sources = m.keeper.rewritable()
 	}
 	if sources == nil {
 		return segment{}, nil

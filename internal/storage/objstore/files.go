@@ -99,7 +99,7 @@ func OpenFile[T block.Piece](b bucket.Bucket, s catalog.Segment, cache *block.Ca
 	}
 	r, err := block.Open[T](stripeReader{b, f}, f.Size, f.Name, cache)
 	if err == nil {
-		err = f.hasRows(r.Info().Rows)
+		err = f.belongsTo(s, r.Info().Rows, r.Info().From, r.Info().To)
 	}
 	return r, BlameBucket(err)
 }
@@ -109,7 +109,7 @@ func OpenTiled(b bucket.Bucket, s catalog.Segment, cache *summary.Cache) (*summa
 	f := FileOf[point.Summaries](s)
 	r, err := summary.Open(stripeReader{b, f}, f.Size-s.HistoryBytes, f.Name, cache)
 	if err == nil {
-		err = f.hasRows(r.Info().Rows)
+		err = f.belongsTo(s, r.Info().Rows, r.From, r.To)
 	}
 	return r, BlameBucket(err)
 }
@@ -124,9 +124,13 @@ func (f File) openHistory(b bucket.Bucket, size int64) (*trail.File, error) {
 	return changes, BlameBucket(err)
 }
 
-func (f File) hasRows(found int64) error {
-	if found != f.rows {
-		return fmt.Errorf("%w: %s has %d rows, and should have %d", ErrDamaged, f.Name, found, f.rows)
+// belongsTo fails unless the rows and the time that a file states are a segment's. Without a salt, another's file passes its checksums.
+func (f File) belongsTo(s catalog.Segment, rows, from, to int64) error {
+	if rows != f.rows {
+		return fmt.Errorf("%w: %s has %d rows, and should have %d", ErrDamaged, f.Name, rows, f.rows)
+	}
+	if rows > 0 && (from < s.From || to > s.To) {
+		return fmt.Errorf("%w: %s has rows of another time", ErrDamaged, f.Name)
 	}
 	return nil
 }
