@@ -21,7 +21,7 @@ func withUnsaltedFiles(t *testing.T) *coldtest.Rig {
 	r := coldtest.New(t, time.Second)
 	l, k := newLeader(r)
 	r.MustRun(k, 150*time.Second, time.Second)
-	work := labels.Import{Batches: []*labels.File{oneLabel(t)}, Pause: func() error { return nil }}
+	work := labels.Import{Batches: []*labels.File{oneLabel(t)}, Bucket: second, Pause: func() error { return nil }}
 	if _, _, err := k.tier.Relabel(l, k.editor, nil, work, false); err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +39,7 @@ func withUnsaltedFiles(t *testing.T) *coldtest.Rig {
 			w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(r.Config.ColdBucket)})
 			err := block.Each(k.tier.Summaries(r.Applied, selectorOf(s)), w.Add)
 			info, failure := w.Close()
-			s.SummaryBytes = info.Size
+			s.SummaryBytes, s.Rows = info.Size, info.Rows
 			return errors.Join(err, failure)
 		})
 		if err != nil {
