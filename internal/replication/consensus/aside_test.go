@@ -199,7 +199,7 @@ func TestACopyWithAHoleClosesNoGapButThatOfTheRebuilding(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		h, last := g.hosts[1], cluster.Stamp{Leadership: 77, Index: 50}
 		h.Quarantine.Salvage = func(s quarantine.Surplus) (quarantine.Leftover, error) {
-			return quarantine.Leftover{}, s.Replay(func([]byte, bool, bool) error { return nil })
+			return quarantine.Leftover{}, s.Replay(func([]byte, quarantine.Standing) error { return nil })
 		}
 		holed := quarantine.Record{Replica: durable.Replica{Group: 1, ID: 9}, Lineage: durable.Lineage{{ID: last.Leadership, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
 		holed.Hard.Commit, holed.Replica.Checkpoint.Index = last.Index, holed.Reach

@@ -157,7 +157,7 @@ func (s *Service) restartControl(req *cluster.RecoverRequest, decide func(missin
 		loss.Effect += " No record in the cold store shows whether later deletes, revocations, fields or retentions are missing, so orders stay in doubt."
 	}
 	if folded := view.Timeline.Past().Version; folded > 0 {
-		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)
+		loss.Effect += fmt.Sprintf(" Schemes up to %d come back from the cold store or a member's disk. Until then they are not listed, and imports of their time wait.", folded)
 	}
 	if !loss.Recovered {
 		return loss, review.listed, nil

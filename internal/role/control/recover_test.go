@@ -35,7 +35,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true, Witnesses: []string{"s4"},
 		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, EmptyAt: 4, ClosedBelow: 1, RebuiltFrom: 5, Losses: []cluster.KnownLoss{{ID: 6}}, Closed: []uint64{7},
 		Settled: []cluster.Settlement{{After: 8}}, LossChangedAt: 10, AcceptedAt: 10, Lenders: []cluster.Lender{{}}, Loans: 1, RebuiltBefore: []int64{3},
-		FirstLabels: []byte("{}"),
+		FirstLabels: []byte("{}"), Unchecked: cluster.Unchecked{Margin: 1},
 	}
 	for field, value := range reflect.ValueOf(old).Fields() {
 		if value.IsZero() {
