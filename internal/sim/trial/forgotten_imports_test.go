@@ -178,9 +178,9 @@ func (f *forgetting) importTables(number int) {
 	})
 }
 
-// listTables fails the trial if a listing shows other tables than importTables made with a number.
-func (f *forgetting) listTables(number int) error {
-	want, agent := fmt.Sprint(number), f.router.node.Agent
+// listTables fails the trial if a listing shows other tables than those of the second import.
+func (f *forgetting) listTables() error {
+	want, agent := "2", f.router.node.Agent
 	return f.ask(f.router, func() error {
 		labelled, err := labelling.List(agent, point.Selector{}, 1)
 		if err == nil && (len(labelled.Rows) != 1 || labelled.Rows[0].Values[0] != want) {
@@ -215,19 +215,19 @@ func (f *forgetting) forgetTables(meanwhile func()) (mend func()) {
 func TestForgottenTablesComeBackWithTheThirdDisk(test *testing.T) {
 	playForgetting(test, func(f *forgetting) {
 		mend := f.forgetTables(func() {})
-		if f.listTables(2) == nil {
+		if f.listTables() == nil {
 			test.Error("the tables were not forgotten")
 		}
 		f.check("a read of points", f.readAll())
 		mend()
-		f.await("the later tables", time.Minute, func() error { return f.listTables(2) })
+		f.await("the later tables", time.Minute, func() error { return f.listTables() })
 	})
 }
 
 func TestForgottenTablesComeBackFromTheBucketAlone(test *testing.T) {
 	playForgetting(test, func(f *forgetting) {
 		f.forgetTables(func() {})
-		f.await("the later tables", 2*time.Minute, func() error { return f.listTables(2) })
+		f.await("the later tables", 2*time.Minute, func() error { return f.listTables() })
 	}, func(s *cluster.Settings) { s.LateWindow = 30 * time.Second })
 }
 
@@ -236,7 +236,7 @@ func TestForgottenTablesThatNoManifestNamesAreRefused(test *testing.T) {
 		before := f.manifests()
 		f.forgetTables(func() { f.loseManifests(before) })()
 		f.requireProblem("cold_damaged", "labels import --replace")
-		if f.listTables(2) == nil {
+		if f.listTables() == nil {
 			test.Error("tables are listed")
 		}
 	})
