@@ -68,6 +68,12 @@ const FormatNamedCalls Format = 6
 // FormatColdDetours has stores make other nodes' exchanges with the cold store, where that is a witness.
 const FormatColdDetours Format = 6
 
+// FormatUnchecked has version 6 of a node's report, and a group's record of the disks that it was mended from.
+const FormatUnchecked Format = 6
+
+// FormatVolumes has the requests by which a member of control gets a volume of folded schemes back.
+const FormatVolumes Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 
