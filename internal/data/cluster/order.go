@@ -39,6 +39,10 @@ type Order struct {
 	WentTo string `json:",omitempty"`
 	// ShownAt is set in an order that only manifests show. It is the first revision that may have it.
 	ShownAt uint64 `json:"-"`
+	// Site is that of the record from which the order was read.
+	Site uint64 `json:"-"`
+	// Before has the settings that the order changed, once Trace has found them.
+	Before *Settings `json:"-"`
 	// Unknown is set in the stand-in for entries that the bucket has lost or damaged.
 	Unknown bool `json:",omitempty"`
 }
@@ -112,12 +116,14 @@ func (o *Order) Describe() string {
 		add(e.Kind != EditDelete, "%s %d, with the request id %q", e.Kind, e.Number, e.RequestID)
 		add(e.Token != "", "by the token %s", e.Token)
 	}
+	ofFields, described := o.describeFields()
+	parts = append(parts, ofFields...)
 	for _, key := range slices.Sorted(maps.Keys(o.Settings)) {
 		var value any = string(o.Settings[key])
 		if duration := time.Duration(0); json.Unmarshal(o.Settings[key], &duration) == nil {
 			value = duration
 		}
-		add(true, "set %s to %v", strings.ReplaceAll(key, "_", "-"), value)
+		add(!slices.Contains(described, key), "set %s to %v", strings.ReplaceAll(key, "_", "-"), value)
 	}
 	add(len(o.Tokens) > 0, "revoke %s", Named("token", slices.Sorted(maps.Keys(o.Tokens))))
 	add(len(o.Hosts) > 0, "revoke %s", Named("host", slices.Sorted(maps.Keys(o.Hosts))))

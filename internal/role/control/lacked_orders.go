@@ -35,6 +35,7 @@ func (s *Service) findLacked(view *cluster.View, recovers bool) (found evidence,
 		}
 	}
 	found.lacked = append(found.lacked, lackedOf(view, found.entries, recovers)...)
+	view.Settings.Trace(found.lacked, found.entries)
 	found.lacked = append(found.lacked, withoutEditsOf(slices.Clone(view.Record.Missed), found.lacked)...)
 	return found, nil
 }
@@ -108,11 +109,13 @@ func (d *draft) carryOut(lacked []cluster.Order, choice cluster.OrderChoice) err
 			edits = append(edits, *o.Edit)
 		}
 		d.Record.TookValues = d.Record.TookValues || storesValues
-		settings, err := d.Settings.After(&o)
-		if err != nil {
-			return rpc.Errorf(rpc.Conflict, "order %s cannot be taken: %v", o.Name(), err)
+		if len(o.Settings) > 0 {
+			settings, err := d.Settings.Take(&o, &d.view.Settings)
+			if err != nil {
+				return rpc.Errorf(rpc.Conflict, "nothing was done, since order %s cannot be taken: %v", o.Name(), err)
+			}
+			d.Settings, nonce = &settings, cmp.Or(o.BucketNonce, nonce)
 		}
-		d.Settings, nonce = &settings, cmp.Or(o.BucketNonce, nonce)
 		d.Tokens = slices.DeleteFunc(slices.Clone(d.Tokens), func(t cluster.Token) bool {
 			created, revoked := o.Tokens[t.Name]
 			return revoked && created == t.Created
@@ -122,12 +125,18 @@ func (d *draft) carryOut(lacked []cluster.Order, choice cluster.OrderChoice) err
 	}
 	slices.SortStableFunc(edits, func(a, b cluster.Edit) int { return cmp.Compare(a.Number, b.Number) })
 	changes, err := editlog.Take(d.view, edits, spent)
-	if err = cmp.Or(err, d.Settings.ValidateChange(&d.view.Settings)); err != nil {
+	if err != nil {
 		return rpc.Errorf(rpc.Conflict, "nothing was done, since those orders cannot be taken together: %v; drop some, and give them again", err)
 	}
 	changes.Records = append(d.moveBucket(nonce), changes.Records...)
 	d.changeEdits(changes)
 	return nil
+}
+
+// tryChoice returns a draft of a choice that is not for committing, or why that choice cannot be carried out.
+func tryChoice(view *cluster.View, lacked []cluster.Order, choice cluster.OrderChoice) (*draft, error) {
+	trial := &draft{view.Since(view.Position()), view}
+	return trial, trial.carryOut(lacked, choice)
 }
 
 // moveBucket drafts what follows from a new cold URL in the draft's settings, if they have one. It returns the deletes to prove again.
@@ -202,8 +211,8 @@ func (s *Service) putSeal(d *draft, entries []cluster.Order, choice cluster.Orde
 func (l *leader) settle(view *cluster.View, entries, lacked []cluster.Order, choice cluster.OrderChoice, also func(*draft) error) (err error) {
 	var seal cluster.Order
 	if len(entries) > 0 || view.Record.Unsettled() {
-		trial := &draft{view.Since(view.Position()), view}
-		if err := trial.carryOut(lacked, choice); err != nil {
+		trial, err := tryChoice(view, lacked, choice)
+		if err != nil {
 			return err
 		}
 		if seal, err = l.putSeal(trial, entries, choice); err != nil {
@@ -262,7 +271,7 @@ type recordReview struct {
 }
 
 // reviewRecord reads the record for a recovery of control, through the stores that are not missing. If the request recovers, it
-// must name each order. The recovery does not need the bucket, since live points may be waiting for it.
+// must name each order, in a choice that can be carried out. The recovery does not need the bucket, since live points may be waiting for it.
 func (s *Service) reviewRecord(view *cluster.View, missing []string, req *cluster.RecoverRequest, recovers bool) (r recordReview, err error) {
 	if req == nil || !view.HasMarkedBucket() {
 		return r, nil
@@ -279,7 +288,9 @@ func (s *Service) reviewRecord(view *cluster.View, missing []string, req *cluste
 	if recovers {
 		r.choice, choice = req.OrderChoice, &req.OrderChoice
 	}
-	r.listed, err = listOrders(r.lacked, choice)
+	if r.listed, err = listOrders(r.lacked, choice); err == nil && recovers {
+		_, err = tryChoice(view, r.lacked, r.choice)
+	}
 	return r, err
 }
 

@@ -96,6 +96,7 @@ func (s *Service) readRecord(view *cluster.View, recovers bool) (entries []clust
 				if req.After = o.Slot; slices.ContainsFunc(entries, func(known cluster.Order) bool { return known.ID == o.ID }) {
 					continue
 				}
+				o.Site = req.Site
 				entries = append(entries, o)
 				if moved := places[i]; o.MovesTo() != "" {
 					moved.URL, moved.Nonce = o.MovesTo(), o.BucketNonce
