@@ -168,6 +168,8 @@ type Restore struct {
 	Hash    uint64           `json:"hash,string"`
 	// Time is the command's own clock, by which it has told the operator what will expire. Cluster time starts no later.
 	Time int64 `json:"time,omitempty"`
+	// Format is the newest that the command knows. All of the source passes through it, and it drops what a later format has added.
+	Format Format `json:"format,omitempty"`
 }
 
 // Piece continues a timeline.
@@ -192,7 +194,10 @@ func (r *Restore) Steps(folded []timeline.Scheme) ([]*Restore, error) {
 	bare.Past, bare.Schemes = nil, nil
 	var steps []*Restore
 	add := func(piece *Piece) {
-		steps = append(steps, &Restore{Portrait: &bare, Origins: r.Origins, Labels: r.Labels, CutOffs: r.CutOffs, Room: r.Room, Piece: piece, Version: line.Version(), Hash: line.Hash()})
+		steps = append(steps, &Restore{
+			Portrait: &bare, Origins: r.Origins, Labels: r.Labels, CutOffs: r.CutOffs, Room: r.Room,
+			Piece: piece, Version: line.Version(), Hash: line.Hash(), Format: NewestFormat,
+		})
 	}
 	if len(folded) == 0 && r.Portrait.Past != nil {
 		add(&Piece{Past: r.Portrait.Past})

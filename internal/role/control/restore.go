@@ -26,7 +26,7 @@ func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 		if restore.Portrait == nil || restore.Portrait.Groups < 2 || restore.Portrait.Groups > maxRestoredGroups {
 			return rpc.Errorf(rpc.Invalid, "the request to restore lacks the groups of its source")
 		}
-		if restore.Version == 0 {
+		if restore.Format < cluster.NewestFormat {
 			return rpc.Errorf(rpc.Conflict, "the command is of an earlier release, which would not restore all; upgrade it")
 		}
 		origins, groups = restore.Origins, restore.Portrait.Groups
