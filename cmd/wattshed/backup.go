@@ -78,19 +78,23 @@ func leaveBackup(ctx context.Context, c *client.Client, b *backup.Run) {
 }
 
 func describeBackup(out io.Writer, b *backup.Run) {
-	lacks, labels := map[timeline.GroupID][]point.Span{}, ""
+	lacks, tables := map[timeline.GroupID][]point.Span{}, ""
 	disputes, unverified := 0, false
 	for group, part := range b.Parts {
 		disputes, unverified = disputes+part.Disputes, unverified || part.Unverified
 		for _, lack := range part.Lacks {
 			if lack.Until == catalog.LabelsUntil {
-				labels = "It lacks the labels, since their file in the cold store is missing or corrupt. Run `wattshed labels import --replace`, and back up again.\n"
+				table := "labels"
+				if lack.Exchanges {
+					table = "exchanges"
+				}
+				tables += fmt.Sprintf("It lacks the %s, since their file in the cold store is missing or corrupt. Run `wattshed %[1]s import --replace`, and back up again.\n", table)
 			} else {
 				lacks[group] = append(lacks[group], point.Span{From: lack.From, To: lack.Until})
 			}
 		}
 	}
-	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s%s", instant(b.Began), butFor(lacks), labels)
+	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s%s", instant(b.Began), butFor(lacks), tables)
 	if unverified {
 		fmt.Fprintln(out, "That includes time that is unverified, since a node that is away may have more. A restore declares it as a loss that is not proven.\n"+
 			"Back up again once reads no longer say `unverified`.")

@@ -22,12 +22,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-func TestABackupThatLacksTheLabelsNamesNoLostPoints(t *testing.T) {
+func TestABackupThatLacksATableNamesItAndNoLostPoints(t *testing.T) {
 	var run backup.Run
-	var said strings.Builder
-	run.Parts = map[timeline.GroupID]cluster.BackupPart{1: {Lacks: []cluster.Lack{{ID: 1, Until: catalog.LabelsUntil}}}}
-	if describeBackup(&said, &run); !strings.Contains(said.String(), "lacks the labels") || strings.Contains(said.String(), "points") {
-		t.Errorf("it said %q", &said)
+	for _, table := range []string{"labels", "exchanges"} {
+		var said strings.Builder
+		run.Parts = map[timeline.GroupID]cluster.BackupPart{1: {Lacks: []cluster.Lack{{ID: 1, Until: catalog.LabelsUntil, Exchanges: table == "exchanges"}}}}
+		if describeBackup(&said, &run); strings.Count(said.String(), table) != 2 || strings.Contains(said.String(), "points") {
+			t.Errorf("without the %s it said %q", table, &said)
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ type Lack struct {
 	ID    uint64 `json:"id,string"`
 	From  int64  `json:"from"`
 	Until int64  `json:"until"`
+	// Exchanges tells their file from that of the labels, which has the same times.
+	Exchanges bool `json:"exchanges,omitempty"`
 }
 
 // BackupProgress is how far some work for a backup has come. Bytes that an earlier backup copied count as done.

@@ -132,7 +132,7 @@ func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objs
 		last.orphaned, later = last.orphaned || int(group) < line.groups, nil
 	}
 	if len(heads) > 0 {
-		last.tip = heads[0]
+		last.tip, last.orphaned = heads[0], false
 		if line.doubtsSiteOf(last.Manifest) {
 			last.ambiguity = (&tip{Manifest: line.last}).ambiguityWith(&last.tip)
 		}

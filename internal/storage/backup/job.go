@@ -255,7 +255,7 @@ func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack)
 	}
 	for _, s := range catalog.FilesOf(&m.Catalog) {
 		if s.Damaged {
-			lacks = append(lacks, cluster.Lack{ID: xxhash.Sum64String(s.Name), From: s.From, Until: s.To})
+			lacks = append(lacks, cluster.Lack{ID: xxhash.Sum64String(s.Name), From: s.From, Until: s.To, Exchanges: s.Exchanges})
 		}
 	}
 	return lacks
