@@ -11,10 +11,10 @@ import (
 )
 
 // addHeir starts a node with another name, on an empty disk, at the address of a host that is down for good.
-func (s *site) addHeir(of *host) *host {
+func (s *site) addHeir(of *host) {
 	id := of.Identity
 	id.Name, of.gone = "heir-of-"+of.Name, true
-	return s.addMachine(id)
+	s.addMachine(id)
 }
 
 func TestADeleteWaitsForAnAbsentStoreWhoseAddressAnotherHas(t *testing.T) {
