@@ -71,6 +71,9 @@ func (c Clock) NextCorrection(s *Settings) time.Duration {
 	return s.MaxCorrection() + min(0, c.Least)
 }
 
+// Shortfall returns how far the clocks and the live time may both be behind the true time, as monotonic clocks have counted it.
+func (c Clock) Shortfall() time.Duration { return c.Most - max(c.Followed, c.Jump) }
+
 // Warranted returns how much of a lead over cluster time the horizon and the pledges may take. Neither can be taken back, so they
 // follow a large jump only as far as a stop explains it, or points bear its time.
 func (c Clock) Warranted(lead time.Duration) time.Duration {

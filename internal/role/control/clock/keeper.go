@@ -307,7 +307,7 @@ func (k *Keeper) widen(r Readings, now time.Duration) {
 
 // farShort reports whether the clocks may be slow by too much to pass for drift, and by enough to put live points in the future.
 func (k *Keeper) farShort(settings *cluster.Settings) bool {
-	return k.state.Most-max(k.state.Followed, k.state.Jump) >= max(settings.LateWindow/2, settings.FutureLimit())
+	return k.state.Shortfall() >= max(settings.LateWindow/2, settings.FutureLimit())
 }
 
 // refuted reports whether the clocks have gone back, by more than drift, to before the start of the range.
