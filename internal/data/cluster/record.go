@@ -152,6 +152,8 @@ type RecordRequest struct {
 	Group timeline.GroupID `json:",omitempty"`
 	// Volume, if set, asks instead for the volume of folded schemes that begins with that version.
 	Volume timeline.Version `json:",omitempty"`
+	// Homes asks for the bucket's instead. A store of an earlier release answers with none.
+	Homes bool `json:",omitempty"`
 }
 
 // RecordPage is the answer to a RecordRequest.
@@ -161,6 +163,7 @@ type RecordPage struct {
 	Portraits []SitePortrait `json:",omitempty"`
 	// Schemes are those of the volume, if the bucket has it.
 	Schemes []timeline.Scheme `json:",omitempty"`
+	Homes   Homes             `json:",omitempty"`
 	// More is set if later entries were left out, and Reached if the slot After is filled.
 	More, Reached bool `json:",omitempty"`
 }

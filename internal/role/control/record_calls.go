@@ -78,34 +78,57 @@ func (s *Service) putEntryBy(req cluster.RecordRequest, view *cluster.View, o cl
 }
 
 // readRecord returns the entries after the view's last slot, in order, and reports whether that slot is filled. A recovery also reads
-// the record of the site that the view comes from. Anyone else may be a copy, to which its original's orders are nothing.
+// the records of the site that the view comes from, and of the homes to which the cluster has moved since. Anyone else may be a copy,
+// to which its original's orders are nothing.
 func (s *Service) readRecord(view *cluster.View, recovers bool) (entries []cluster.Order, reached bool, _ error) {
-	own := s.recordRequest(view)
-	places := []cluster.RecordRequest{own}
-	if own.Site = view.Record.Site; recovers && own != places[0] {
-		places = append(places, own)
+	var places []cluster.RecordRequest
+	add := func(place cluster.RecordRequest, sites ...uint64) {
+		for _, place.Site = range sites {
+			if !slices.Contains(places, place) {
+				places = append(places, place)
+			}
+		}
 	}
-	for i, required := 0, len(places); i < len(places); i++ {
-		for req, more := places[i], true; more; {
-			page, err := s.askStores(view, req)
-			if err != nil && i < required { // A move may be a drill's, to a bucket that is gone.
-				return nil, false, err
+	add(s.recordRequest(view), s.agent.Site())
+	if recovers {
+		add(places[0], view.Record.Site)
+	}
+	for i := 0; i < len(places); i++ {
+		place := places[i]
+		found, err := s.readPlace(view, place, recovers)
+		if err != nil && place.URL == view.Settings.ColdURL { // A move may be a drill's, to a bucket that is gone.
+			return nil, false, err
+		}
+		add(place, view.Record.LaterHomes(found.Homes)...)
+		reached = reached || found.Reached
+		for _, o := range found.Entries {
+			if o.Site = place.Site; slices.ContainsFunc(entries, func(known cluster.Order) bool { return known.ID == o.ID }) {
+				continue
 			}
-			reached = reached || page.Reached
-			for _, o := range page.Entries {
-				if req.After = o.Slot; slices.ContainsFunc(entries, func(known cluster.Order) bool { return known.ID == o.ID }) {
-					continue
-				}
-				o.Site = req.Site
-				entries = append(entries, o)
-				if moved := places[i]; o.MovesTo() != "" {
-					moved.URL, moved.Nonce = o.MovesTo(), o.BucketNonce
-					places = append(places, moved)
-				}
+			entries = append(entries, o)
+			if moved := place; o.MovesTo() != "" {
+				moved.URL, moved.Nonce = o.MovesTo(), o.BucketNonce
+				add(moved, moved.Site)
 			}
-			more = page.More
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b cluster.Order) int { return cmp.Compare(a.Slot, b.Slot) })
 	return entries, reached, nil
+}
+
+// readPlace joins the pages of one site's record in one bucket, up to any that fails. It adds the bucket's homes if they are wanted.
+func (s *Service) readPlace(view *cluster.View, req cluster.RecordRequest, wantsHomes bool) (all cluster.RecordPage, err error) {
+	for page := (cluster.RecordPage{More: true}); page.More && err == nil; {
+		page, err = s.askStores(view, req)
+		all.Entries, all.Reached = append(all.Entries, page.Entries...), all.Reached || page.Reached
+		if len(page.Entries) > 0 {
+			req.After = page.Entries[len(page.Entries)-1].Slot
+		}
+	}
+	if req.Homes = wantsHomes; wantsHomes && err == nil {
+		var page cluster.RecordPage
+		page, err = s.askStores(view, req)
+		all.Homes = page.Homes
+	}
+	return all, err
 }

@@ -33,7 +33,11 @@ func (k *Keeper) resume() error {
 	if err != nil {
 		return err
 	}
-	resumed, decided := k.fork.decide(k.atOwnSite(heads))
+	homes, err := objstore.Homes(k.tier.Bucket, k.clusterID)
+	if err != nil {
+		return err
+	}
+	resumed, decided := k.fork.decide(k.ofOwnCluster(heads, homes))
 	if !decided {
 		return nil
 	}
@@ -155,10 +159,18 @@ func (k *Keeper) goesOnFrom(later *catalog.Catalog, s catalog.Stamp) bool {
 		later.Written >= c.Written && later.Below >= c.Below && later.RetainedFrom >= c.RetainedFrom
 }
 
-// atOwnSite leaves out the histories of copies of the cluster. Another site's history can be the group's own only if the cluster
-// has moved, and has written nothing since.
-func (k *Keeper) atOwnSite(heads []*catalog.Catalog) []*catalog.Catalog {
-	site := k.group.Receipt().Site
+// ofOwnCluster leaves out the histories of copies of the cluster. Another site's history can be the group's own only if that has become the
+// bucket's home since the survivor's time, or if the cluster has moved, and has written nothing since.
+func (k *Keeper) ofOwnCluster(heads []*catalog.Catalog, homes cluster.Homes) []*catalog.Catalog {
+	site, later := k.group.Receipt().Site, homes.After(k.catalog.Receipt.Site)
+	moved := slices.DeleteFunc(slices.Clone(heads), func(c *catalog.Catalog) bool {
+		return c.Receipt.Site == site || !slices.Contains(later, c.Receipt.Site)
+	})
+	if len(moved) > 0 {
+		return append(slices.DeleteFunc(heads, func(c *catalog.Catalog) bool {
+			return c.Receipt.Site != site || slices.ContainsFunc(moved, func(m *catalog.Catalog) bool { return m.Committed(c.Stamp()) })
+		}), moved...)
+	}
 	if site == 0 || k.catalog.Receipt.Site == site || slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site == site }) {
 		return slices.DeleteFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site != site })
 	}

@@ -2,8 +2,11 @@ package objstore
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
@@ -14,25 +17,36 @@ func homePrefix(clusterID string) string { return "wattshed-home-" + clusterID +
 
 // Home returns the site that the bucket belongs to.
 func Home(b bucket.Bucket, clusterID string) (site uint64, err error) {
-	_, site, err = lastHome(b, clusterID)
-	return site, err
+	homes, err := Homes(b, clusterID)
+	return homes.Last(), err
 }
 
-func lastHome(b bucket.Bucket, clusterID string) (number, site uint64, err error) {
+// Homes returns all the sites that the bucket has been given to.
+func Homes(b bucket.Bucket, clusterID string) (cluster.Homes, error) {
+	homes, _, err := listHomes(b, clusterID)
+	return homes, err
+}
+
+// listHomes also returns the number of the last.
+func listHomes(b bucket.Bucket, clusterID string) (homes cluster.Homes, last uint64, err error) {
+	sites := map[uint64]uint64{}
 	err = b.List(homePrefix(clusterID), func(name string, _ int64) error {
-		var n, s uint64
-		if _, err := fmt.Sscanf(strings.TrimPrefix(name, homePrefix(clusterID)), "%d-%d", &n, &s); err == nil && n >= number {
-			number, site = n, s
+		var number, site uint64
+		if _, err := fmt.Sscanf(strings.TrimPrefix(name, homePrefix(clusterID)), "%d-%d", &number, &site); err == nil {
+			sites[number] = site
 		}
 		return nil
 	})
-	return number, site, err
+	for _, number := range slices.Sorted(maps.Keys(sites)) {
+		homes, last = append(homes, sites[number]), number
+	}
+	return homes, last, err
 }
 
 // MoveHome gives the bucket to a site.
 func MoveHome(b bucket.Bucket, clusterID string, site uint64) error {
-	number, home, err := lastHome(b, clusterID)
-	if err != nil || home == site {
+	homes, number, err := listHomes(b, clusterID)
+	if err != nil || homes.Last() == site {
 		return err
 	}
 	return b.Put(fmt.Sprintf("%s%d-%d", homePrefix(clusterID), number+1, site), strings.NewReader(""), 0)

@@ -64,6 +64,10 @@ func ServeRecord(rt sched.Runtime, b bucket.Bucket, req *cluster.RecordRequest) 
 	if req.Group != cluster.ControlGroup {
 		return readPortraits(New(rt, b), req)
 	}
+	if req.Homes {
+		homes, err := Homes(b, req.Cluster)
+		return cluster.RecordPage{Homes: homes}, err
+	}
 	if req.Put == nil {
 		return readOrders(rt, b, req, pageOrders)
 	}
