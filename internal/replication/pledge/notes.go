@@ -38,6 +38,7 @@ type notes struct {
 	openBucket func(url string) (bucket.Bucket, error)
 	agent      *member.Agent
 	latest     bucket.Latest
+	tidier     bucket.Tidier
 	found      atomic.Pointer[finding] // nil until the store has looked
 }
 
@@ -95,6 +96,7 @@ func (n *notes) dropBelow(b bucket.Bucket, view *cluster.View, revision uint64) 
 			_ = b.Delete(n.folder(view) + strconv.FormatUint(earlier, 10))
 		}
 	}
+	n.tidier.Tidy(b, n.folder(view))
 }
 
 func (n *notes) list(b bucket.Bucket, view *cluster.View) (revisions []uint64, _ error) {

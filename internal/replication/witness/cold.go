@@ -40,6 +40,8 @@ type Cold struct {
 	Site    func() uint64
 	Open    func(url string) (bucket.Bucket, error)
 
+	tidier bucket.Tidier
+
 	mu sync.Mutex
 	// After a move, a group needs the former bucket until it has committed a list that names the present one.
 	present, former coldBucket
@@ -210,6 +212,9 @@ func (c *Cold) write(f folder, state State) (State, error) {
 	if err == nil && !merged.covers(state) {
 		err = errors.New("its listing lacks an object that it has just stored")
 	}
-	c.Runtime.Go(func() { f.remove(spent) })
+	c.Runtime.Go(func() {
+		f.remove(spent)
+		c.tidier.Tidy(f.bucket, f.prefix)
+	})
 	return merged, err
 }

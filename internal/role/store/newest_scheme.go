@@ -28,6 +28,7 @@ const (
 type schemeNote struct {
 	agent  *member.Agent
 	bucket bucket.Bucket
+	tidier bucket.Tidier
 	found  atomic.Uint64 // the version that the bucket had when this process first reached it, or 0
 }
 
@@ -89,5 +90,6 @@ func (n *schemeNote) write(view *cluster.View) error {
 			err = n.bucket.Delete(fmt.Sprint(n.prefix(view), version))
 		}
 	}
+	n.tidier.Tidy(n.bucket, n.prefix(view))
 	return err
 }
