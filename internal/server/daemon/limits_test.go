@@ -143,7 +143,7 @@ func TestALimitedTokenSeesNothingOfOthersByAnyRoute(t *testing.T) {
 	l.correct(l.lines("north/kept", 0, 10, 199), l.lines("north/kept", 0, 10, 200))
 	const exchanges = "meter,field,at,final,initial\n"
 	l.run("exchanges", "import", l.file(exchanges+"north/kept,temperature,%s,200,200\n", l.at(5)))
-	moving := regexp.MustCompile(`"(version|hot_from)":[^,]*|\d{13}\n`)
+	moving := regexp.MustCompile(`"(version|hot_from)":[^,]*|"basis":\{[^}]*\}|\d{13}\n`)
 	askAll := func() map[[3]string]answer {
 		answers := map[[3]string]answer{}
 		for _, o := range describedOperations(t) {
