@@ -15,8 +15,8 @@ const (
 	keysOfSettings = "stores replicas partitions sample-meters lead late-window max-age max-future hot-retention cold-retention cold-bucket cold-url " +
 		"keep-raw autopilot min-front fields meter-tag field-tags ignore-tags measurements"
 	keysOfServers = "dir listen credentials insecure browser-host log-format log-level"
-	keysOfText    = "date-order encoding time-format decimal"
-	keysOfInput   = keysOfText + " format precision dash missing column meter-tag refused"
+	keysOfText    = "date-order encoding time-format decimal dash"
+	keysOfInput   = keysOfText + " format precision missing column meter-tag refused"
 )
 
 // keysOf has, by command, what it takes beside keysOfAll.

@@ -67,11 +67,12 @@ func (s *scan) energy(chosen choice) error {
 // with no kind has no energy.
 func fieldsOfEnergy(schema client.Schema, named []string) ([]string, error) {
 	isUnknown := func(field string) bool { return !slices.Contains(schema.Fields, field) }
-	if schema.Unconfirmed && (named == nil || slices.ContainsFunc(named, isUnknown)) {
+	switch {
+	case schema.Unconfirmed && (named == nil || slices.ContainsFunc(named, isUnknown)):
 		return nil, &failure{unavailable, "the router cannot confirm that it knows all the fields", "Name a field that it knows, or see `wattshed status`."}
-	} else if named != nil {
+	case named != nil:
 		return slices.DeleteFunc(named, isUnknown), nil
-	} else if len(schema.Kinds) == 0 {
+	case len(schema.Kinds) == 0:
 		return nil, &failure{badQuestion, "no field has a kind, so none has energy", "Declare one, such as `wattshed settings --field-kind load=power`."}
 	}
 	return slices.Sorted(maps.Keys(schema.Kinds)), nil

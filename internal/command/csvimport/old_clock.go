@@ -27,7 +27,7 @@ func (r *Reader) stepsToChange(series string, cells []string, s stamp) (change t
 
 	c := r.courses[series]
 	to := cadence{change.Unix(), change.Sub(c.last)}
-	if c.last.IsZero() || to.step == 0 || c.step != 0 && c.step != to.step {
+	if c.last.IsZero() || c.wasWithin || to.step == 0 || c.step != 0 && c.step != to.step {
 		return change, false
 	}
 	if _, known := r.cadences[to]; !known && !repeats {

@@ -31,6 +31,7 @@ type course struct {
 	forth, backward bool
 	leftChange      bool // the last was the instant of the change, by the old clock
 	doubled         bool // some time outside the repeated hour came twice in a row
+	wasWithin       bool // a row in that hour has come since the last
 }
 
 func (c course) then(t time.Time) course {
@@ -39,7 +40,7 @@ func (c course) then(t time.Time) course {
 		c.doubled = c.doubled || t.Equal(c.last)
 		c.step = t.Sub(c.last)
 	}
-	c.last, c.leftChange = t, false
+	c.last, c.leftChange, c.wasWithin = t, false, false
 	return c
 }
 
@@ -75,6 +76,10 @@ func (r *Reader) choosePass(cells []string, text string, s stamp) (time.Time, er
 	if judged == unjudged {
 		r.judgeRepeatedHour()
 		judged = r.passOf(cells)
+	}
+	if c = r.courses[series]; !s.again.IsZero() {
+		c.wasWithin = true
+		r.courses[series] = c
 	}
 	switch judged {
 	case firstPass:

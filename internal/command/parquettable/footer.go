@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
@@ -25,9 +24,8 @@ func checkCodecs(f *parquet.File) error {
 	return nil
 }
 
-// holdsInstants reports whether the footer shows a column's 96-bit times to be in UTC, which their type does not say. Spark and Hive
-// convert all their times to UTC, and pandas those that have a zone.
-func holdsInstants(f *parquet.File, name string) bool {
+// holdsLocalTimes reports whether the footer shows that a column's 96-bit times have no zone, as pandas can. Otherwise they are in UTC.
+func holdsLocalTimes(f *parquet.File, name string) bool {
 	type pandasColumn struct {
 		Name string `json:"field_name"`
 		Type string `json:"pandas_type"`
@@ -36,8 +34,7 @@ func holdsInstants(f *parquet.File, name string) bool {
 		var frame struct {
 			Columns []pandasColumn `json:"columns"`
 		}
-		return strings.HasPrefix(entry.Key, "org.apache.spark.") || entry.Key == "writer.time.zone" ||
-			entry.Key == "pandas" && json.Unmarshal([]byte(entry.Value), &frame) == nil && slices.Contains(frame.Columns, pandasColumn{name, "datetimetz"})
+		return entry.Key == "pandas" && json.Unmarshal([]byte(entry.Value), &frame) == nil && slices.Contains(frame.Columns, pandasColumn{name, "datetime"})
 	})
 }
 

@@ -61,9 +61,33 @@ func TestCellsGetTheChecksOfCSV(t *testing.T) {
 
 func TestTheFooterSaysWhetherA96BitTimeIsInUTC(t *testing.T) {
 	rows := []reading[string, deprecated.Int96, float64]{{"a", deprecated.Int96{0, 0, unixJulianDay + 20635}, 1, 1}}
-	expect(t, "2026-06-30T22:00:00Z", rows)
+	expect(t, "2026-07-01T00:00:00Z", rows)
+	expect(t, "2026-06-30T22:00:00Z", rows, parquet.KeyValueMetadata("pandas", `{"columns":[{"field_name":"time","pandas_type":"datetime"}]}`))
 	expect(t, "2026-07-01T00:00:00Z", rows, parquet.KeyValueMetadata("org.apache.spark.version", "4.1.2"))
 	expect(t, "2026-07-01T00:00:00Z", rows, parquet.KeyValueMetadata("pandas", `{"columns":[{"field_name":"time","pandas_type":"datetimetz"}]}`))
+}
+
+func TestADayMayEndAt24(t *testing.T) {
+	expect(t, "2026-07-01T22:00:00Z", []struct {
+		Meter string
+		Date  int32 `parquet:"date,date"`
+		Time  int64 `parquet:"time,time(microsecond)"`
+		Load  float64
+	}{{"a", 20635, day.Microseconds(), 1}})
+}
+
+// DuckDB 1.5.1 wrote this file. Its ids are 32-bit, and their deltas take 33.
+func TestDeltasMayBeWiderThanTheirColumn(t *testing.T) {
+	file, err := os.ReadFile("testdata/wide-deltas.parquet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := fmt.Sprint(readAll(file, time.UTC))
+	for i := range 40 {
+		if want := fmt.Sprintf(`"%d" 2026-07-01T10:00:00Z [{load %d}]`, 1_000_000_000+i*i*7919*104729%3_000_000_000, i); !strings.Contains(got, want) {
+			t.Fatalf("%s is not in %s", want, got)
+		}
+	}
 }
 
 func TestANestedColumnIsListedAsLeftOut(t *testing.T) {

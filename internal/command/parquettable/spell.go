@@ -68,7 +68,7 @@ func logicalSpeller(logical *format.LogicalType) speller {
 		}
 		return timeSpeller(unitOf(t.Unit), localLayout)
 	case *format.TimeType:
-		return timeSpeller(unitOf(t.Unit), "15:04:05.999999999")
+		return clockSpeller(unitOf(t.Unit))
 	case *format.DateType:
 		return func(dst []byte, v parquet.Value) []byte {
 			return time.Unix(integerOf(v)*int64(day/time.Second), 0).UTC().AppendFormat(dst, time.DateOnly)
@@ -109,6 +109,20 @@ func unitOf(unit format.TimeUnit) time.Duration {
 		return time.Microsecond
 	}
 	return time.Nanosecond
+}
+
+// clockSpeller spells a time of day, which may be the day's end.
+func clockSpeller(unit time.Duration) speller {
+	within := timeSpeller(unit, "15:04:05.999999999")
+	return func(dst []byte, v parquet.Value) []byte {
+		switch count := integerOf(v); {
+		case count == int64(day/unit):
+			return append(dst, "24:00:00"...)
+		case count < 0 || count > int64(day/unit):
+			return fmt.Appendf(dst, "%d times %v", count, unit)
+		}
+		return within(dst, v)
+	}
 }
 
 // timeSpeller takes a layout with a time of day. Among whole seconds of one day, it changes only the digits of that.

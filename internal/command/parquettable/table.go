@@ -54,8 +54,8 @@ type column struct {
 	place int
 	cell  string
 
-	// padded takes the place of pages, if it is set.
-	padded *paddedChunk
+	// odd takes the place of pages, if it is set.
+	odd    *oddChunk
 	pages  parquet.Pages
 	page   parquet.Page
 	reader parquet.ValueReader
@@ -95,7 +95,7 @@ func Open(ctx context.Context, file io.ReaderAt, size int64) (_ *Table, err erro
 			if holdsHalves(f, c.Name()) {
 				spell, isText = appendHalf, false
 			}
-			if c.Type().Kind() == parquet.Int96 && holdsInstants(f, c.Name()) {
+			if c.Type().Kind() == parquet.Int96 && !holdsLocalTimes(f, c.Name()) {
 				spell = inUTC(spell)
 			}
 			t.columns = append(t.columns, &column{name: c.Name(), index: c.Index(), spell: spell, number: numbererOf(c.Type()), isText: isText, optional: c.Optional(), place: len(t.columns)})
@@ -206,7 +206,7 @@ func (t *Table) decode() (err error) {
 		for _, c := range t.wanted {
 			c.begin(t.groups[0].ColumnChunks()[c.index])
 			all := t.file.Metadata().RowGroups
-			c.padded = openPadded(t.file, &all[len(all)-len(t.groups)].Columns[c.index].MetaData, c.optional)
+			c.odd = openOdd(t.file, &all[len(all)-len(t.groups)].Columns[c.index].MetaData, c.optional)
 		}
 	}
 	t.row, t.ready = 0, int(min(t.left, batchValues))
@@ -232,8 +232,8 @@ func (c *column) begin(chunk parquet.ColumnChunk) {
 // fill makes sure that the column has a value to take.
 func (c *column) fill() (err error) {
 	for len(c.values) == 0 {
-		if c.padded != nil {
-			if c.values, err = c.padded.readPage(); err != nil {
+		if c.odd != nil {
+			if c.values, err = c.odd.readPage(); err != nil {
 				return err
 			}
 			continue

@@ -15,31 +15,43 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// fastparquet ends each page of the format's first version with 8 zeros. The library refuses those after 96-bit times, and prints a
-// warning for them after text. It offers no way to cut a page, so such columns are read here, with its decoders.
+// Two writers make pages that the library cannot be left to read, so their columns are read here, with its decoders.
+//
+//   - fastparquet ends each page of the format's first version with 8 zeros. The library refuses those after 96-bit times, and prints a
+//     warning for them after text.
+//   - DuckDB takes the deltas of 32-bit numbers in 64 bits. The library makes other numbers of any that need over 32, with no error.
 
 const paddingBytes = 8
 
-// paddedChunk reads the pages of such a column in one row group.
-type paddedChunk struct {
+// oddChunk reads the pages of such a column in one row group.
+type oddChunk struct {
 	pages    *bufio.Reader
 	codec    compress.Codec
-	isTime   bool
+	kind     format.Type
+	encoding format.Encoding
 	optional bool
 }
 
-// openPadded returns nil for a chunk that the library can read.
-func openPadded(file *parquet.File, chunk *format.ColumnMetaData, optional bool) *paddedChunk {
-	if !strings.HasPrefix(file.Metadata().CreatedBy, "fastparquet") || chunk.Type != format.Int96 && chunk.Type != format.ByteArray {
+// openOdd returns nil for a chunk that the library can read.
+func openOdd(file *parquet.File, chunk *format.ColumnMetaData, optional bool) *oddChunk {
+	c := &oddChunk{codec: parquet.LookupCompressionCodec(chunk.Codec), kind: chunk.Type, encoding: format.Plain, optional: optional}
+	if chunk.Type == format.Int32 && strings.HasPrefix(file.Metadata().CreatedBy, "DuckDB") {
+		c.encoding = format.DeltaBinaryPacked
+	} else if !strings.HasPrefix(file.Metadata().CreatedBy, "fastparquet") || chunk.Type != format.Int96 && chunk.Type != format.ByteArray {
 		return nil
 	}
 	pages := func() *bufio.Reader {
 		return bufio.NewReader(io.NewSectionReader(file, chunk.DataPageOffset, chunk.TotalCompressedSize))
 	}
-	if first, err := readHeader(pages()); err != nil || first.Type != format.DataPage || first.DataPageHeader.V.Encoding != format.Plain {
+	if first, err := readHeader(pages()); err != nil || !c.reads(&first) {
 		return nil
 	}
-	return &paddedChunk{pages: pages(), codec: parquet.LookupCompressionCodec(chunk.Codec), isTime: chunk.Type == format.Int96, optional: optional}
+	c.pages = pages()
+	return c
+}
+
+func (c *oddChunk) reads(page *format.PageHeader) bool {
+	return page.Type == format.DataPage && page.DataPageHeader.V.Encoding == c.encoding
 }
 
 func readHeader(pages *bufio.Reader) (header format.PageHeader, err error) {
@@ -50,10 +62,13 @@ func readHeader(pages *bufio.Reader) (header format.PageHeader, err error) {
 var errShortPage = errors.New("a page has fewer values than its header says")
 
 // readPage returns the values of the next page.
-func (c *paddedChunk) readPage() ([]parquet.Value, error) {
+func (c *oddChunk) readPage() ([]parquet.Value, error) {
 	header, err := readHeader(c.pages)
 	if err != nil {
 		return nil, err
+	}
+	if !c.reads(&header) {
+		return nil, errors.New("a page has another form than the first")
 	}
 	page, err := io.ReadAll(io.LimitReader(c.pages, int64(header.CompressedPageSize)))
 	if err != nil {
@@ -71,7 +86,7 @@ func (c *paddedChunk) readPage() ([]parquet.Value, error) {
 		}
 		page, present = page[end:], present[:count:len(present)]
 	}
-	stored, err := c.decode(page[:len(page)-paddingBytes])
+	stored, err := c.decode(page)
 	switch {
 	case err != nil:
 		return nil, err
@@ -92,8 +107,16 @@ func (c *paddedChunk) readPage() ([]parquet.Value, error) {
 	return values, nil
 }
 
-func (c *paddedChunk) decode(plain []byte) (values []parquet.Value, _ error) {
-	if c.isTime {
+func (c *oddChunk) decode(page []byte) (values []parquet.Value, _ error) {
+	if c.kind == format.Int32 {
+		numbers, err := parquet.DeltaBinaryPacked.DecodeInt64(nil, page)
+		for _, n := range numbers {
+			values = append(values, parquet.Int32Value(int32(n)))
+		}
+		return values, err
+	}
+	plain := page[:len(page)-paddingBytes]
+	if c.kind == format.Int96 {
 		times, err := parquet.Plain.DecodeInt96([]deprecated.Int96{}, plain)
 		for _, time := range times {
 			values = append(values, parquet.Int96Value(time))
