@@ -77,6 +77,7 @@ type Answer struct {
 	// job is set while a large answer is read, and work counts the rows since it last yielded.
 	job  *admit.Job
 	work int
+	runs int // that Next has given
 
 	// These say what is read: the partitions of the timeline that the selector touches.
 	line       *timeline.Timeline
@@ -88,11 +89,17 @@ type Answer struct {
 	coldBelow  int64 // some group may hold only summaries below this
 }
 
+// progressRuns is how many runs of a report count as a step of progress.
+const progressRuns = 64
+
 var rowCodecs = sync.Pool{New: func() any { return new(rowCodec) }}
 
 // Next returns the next run of rows, or nil at the end. It is valid until the next call.
 func (a *Answer) Next() (*Rows, error) {
 	rows, err := a.rows()
+	if a.runs++; a.runs%progressRuns == 0 && a.gatherer != nil {
+		a.noteProgress() // A report's rows may follow its last page.
+	}
 	if rows == nil && err == nil {
 		err = a.Losses()
 	}
@@ -152,6 +159,7 @@ func (a *Answer) Close() {
 func (a *Answer) begin() {
 	a.calls.Reader, a.codec = a.reader, rowCodecs.Get().(*rowCodec)
 	a.calls.answered = a.noteProgress
+	a.held.open(a.ctx, a.reader)
 	a.fetcher.answer, a.fetcher.signal = a, a.reader.rt.NewSignal()
 	untie := context.AfterFunc(a.ctx, a.calls.abandon)
 	a.release = func() {
@@ -185,10 +193,12 @@ func (a *Answer) spend(rows int) {
 func (a *Answer) Aside(wait func()) { a.job.Aside(wait) }
 
 // Assist runs work for a large answer when the scheduler has room for it. Any task may call it, for a millisecond's work or so.
-func (a *Answer) Assist(work func()) {
+func (a *Answer) Assist(work func()) { a.assist(func(*admit.Job) { work() }) }
+
+func (a *Answer) assist(work func(*admit.Job)) {
 	job := a.reader.scheduler.BeginScan(time.Hour)
 	defer job.End()
-	work()
+	work(job)
 }
 
 // Large reports whether the answer is read in the background of small ones.

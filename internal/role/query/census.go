@@ -96,7 +96,7 @@ func (a *Answer) gatherCensus(s *survey) {
 	var key []byte
 	var heard bool
 	a.gatherer = &gatherer{
-		answer: a, addCells: cells.addTiles, memory: func() int { return cells.memory },
+		answer: a, addCells: func(p *parser) error { return cells.addTiles(p, a.gatherer.grant) }, memory: func() int { return cells.memory },
 		addNote: func(_ byte, note *parser) error {
 			heard = note.Int() == 0 || heard
 			key = note.Rest

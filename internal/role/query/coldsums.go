@@ -45,7 +45,7 @@ func (p *pager) addUpCold(cold point.Selector) (sums *block.Sums, err error) {
 	sums = block.NewSums(cold.Fields, cold.Skip, cold.Steps, func(int) error {
 		p.job.Yield()
 		if grown := sums.Len() - steps; grown > 0 && !p.hold(grown*stepBytes(cold.Fields)) {
-			return errFull // Starting again in order would read every meter.
+			return p.starvation(errManyRows) // Starting again in order would read every meter.
 		}
 		steps = sums.Len()
 		return p.stopped()

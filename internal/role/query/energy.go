@@ -186,7 +186,7 @@ func (a *Answer) gatherEnergy(s *survey) {
 			if (*energyCell)(&b.unplaced).addFrom(p); s.byMeter && len(p.Rest) > 0 {
 				return errMalformed
 			}
-			return b.cells.addTiles(p)
+			return b.cells.addTiles(p, b.grant)
 		},
 		rows: func() cursor {
 			b.awaitSilent(nil)

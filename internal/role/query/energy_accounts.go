@@ -2,7 +2,6 @@ package query
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"unsafe"
 
@@ -75,7 +74,7 @@ func (b *energyBooks) awaitSilent(next []byte) {
 // join adds an account to the cells, and returns any rows that its meter has of its own.
 func (b *energyBooks) join(c *account) (cursor, error) {
 	for _, tiles := range c.tiles {
-		if err := cmp.Or(b.cells.addTiles(&parser{varint.Reader{Rest: tiles}}), b.grant()); err != nil {
+		if err := b.cells.addTiles(&parser{varint.Reader{Rest: tiles}}, b.grant); err != nil {
 			return nil, err
 		}
 	}

@@ -106,7 +106,7 @@ func (e *energyPage) grant() error {
 		return errManyBreaks
 	case size > e.held+ownStepMemory:
 		if !e.hold(size - e.held) {
-			return errFull
+			return e.starvation(errManyBreaks)
 		}
 		e.held = size
 	}

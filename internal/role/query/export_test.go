@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -9,6 +10,9 @@ import (
 
 // LimitWork makes the later pages of large answers end after so much work.
 func (r *Reader) LimitWork(rows int) { r.pageWork = rows }
+
+// Inner returns the context of a query that the answer needs.
+func (a *Answer) Inner() context.Context { return a.inner() }
 
 // LimitStretches makes a page of a sum scan so many stretches of about this size.
 func (s *Server) LimitStretches(bytes int64, most int) { s.stretchBytes, s.maxStretches = bytes, most }

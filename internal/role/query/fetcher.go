@@ -186,22 +186,23 @@ func (f *fetcher) start(p *pages, r room) {
 	p.fetching, p.held, f.inFlight = true, p.held+r.bytes, f.inFlight+r.bytes
 	flying := f.inFlight
 	f.answer.reader.rt.Go(func() {
-		var next page
+		var next fetched
 		var onLink, now time.Duration
-		var size int
 		err := Contain(f.answer.reader.rt, func() (err error) {
-			if next, onLink, err = p.call(req, priority); err != nil {
+			if next, onLink, err = p.fetch(req, priority); err != nil {
 				return err
 			}
-			now, size = f.answer.reader.rt.Elapsed(), len(next.body)
-			return f.answer.gatherer.takeCells(&next, priority.large)
+			now = f.answer.reader.rt.Elapsed()
+			err = f.answer.gatherer.takeCells(&next.page, priority.large)
+			next.keepExcess(f.answer, r.bytes)
+			return err
 		})
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if err == nil {
-			f.window.observe(flying, size, onLink, now)
+		if next.room = r; err == nil {
+			f.window.observe(flying, next.size, onLink, now)
 		}
-		f.arrive(p, fetched{next, r, size}, err)
+		f.arrive(p, next, err)
 	})
 }
 
@@ -251,11 +252,12 @@ func (f *fetcher) take(p *pages) (next fetched, some bool, err error) {
 	}
 }
 
-// used gives back the room of a page that has been read.
-func (f *fetcher) used(p *pages, r room) {
+// used gives back the memory of a page that has been read.
+func (f *fetcher) used(p *pages, page *fetched) {
+	page.keepExcess(f.answer, 0)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.refund(p, r)
+	f.refund(p, page.room)
 	f.fill()
 }
 

@@ -133,9 +133,15 @@ func (g *grid[C, P]) appendTile(dst []byte, index int) []byte {
 	return dst
 }
 
-// addTiles adds all the tiles that a parser has left.
-func (g *grid[C, P]) addTiles(p *parser) error {
-	for added := 0; len(p.Rest) > 0; added++ {
+// addTiles adds all the tiles that a parser has left. It calls grant before it goes on with more memory than it last had.
+func (g *grid[C, P]) addTiles(p *parser, grant func() error) error {
+	for added, granted := 0, -1; len(p.Rest) > 0; added++ {
+		if g.memory != granted {
+			if err := grant(); err != nil {
+				return err
+			}
+			granted = g.memory
+		}
 		if added%warmNames == 0 && g.skipCell != nil && g.isLarge() {
 			g.warmAhead(p)
 		}

@@ -3,11 +3,9 @@ package query
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -20,8 +18,8 @@ const (
 	mostStreamMemory, mostAhead = 64 << 20, 96 << 20
 	// A query waits for memory for as long as those that hold it get on, and is refused once they have stood still for admissionTimeout.
 	admissionTimeout = 2 * time.Second
-	// spareBytes is what a query has for Reserve from the start, and growthStep the least that it takes beyond that.
-	spareBytes, growthStep = 128 << 10, 1 << 20
+	// spareBytes is what a query has for Reserve from the start.
+	spareBytes = 128 << 10
 
 	// A small query's first pages share maxPageBytes. Each has from minPageBytes to smallPageBytes, which holds one meter's week.
 	smallPageBytes, minPageBytes = 192 << 10, 16 << 10
@@ -39,29 +37,47 @@ type memory struct {
 	used, streams int
 	expected      int // the query's Memory
 
+	// purse has what it needs beyond its start. That is own, unless the answer is a part of a larger request.
+	purse *purse
+	own   purse
+	// isInner is set if the request has another answer open. It then takes all its memory from the purse, since it must not queue
+	// behind those that wait for that answer to end.
+	isInner bool
+
 	// The tasks that fetch a report's pages add to its cells, so a mutex guards the rest.
-	mu                  sync.Mutex
-	from                *share // in which it was admitted
-	start, grown, whole int    // taken from that share, and from those of the same names
-	needed              int
-	freed               bool
+	mu            sync.Mutex
+	from          *share // in which it was admitted
+	start, needed int    // taken from that share, and in all
+	freed         bool
 }
 
-type innerKey struct{}
+// open joins the answer to the purse of its request.
+func (h *memory) open(ctx context.Context, r *Reader) {
+	if h.purse = purseOf(ctx); h.purse == nil {
+		h.purse = h.own.open(ctx, r)
+	}
+	h.purse.mu.Lock()
+	defer h.purse.mu.Unlock()
+	h.isInner = h.purse.answers > 0
+	h.purse.answers++
+}
 
-// inner returns the context for a query that this answer needs. That must not queue behind others which wait for this one to end.
-func (a *Answer) inner() context.Context { return context.WithValue(a.ctx, innerKey{}, true) }
+// set changes what the answer has from its share and what it needs, and reports whether the purse has the rest. It needs the mutex.
+func (h *memory) set(start, needed int) bool {
+	more := max(0, needed-start) - max(0, h.needed-h.start)
+	h.start, h.needed = start, needed
+	return needed <= start && more == 0 || h.purse.need(more)
+}
+
+// inner returns the context for a query that this answer needs.
+func (a *Answer) inner() context.Context { return a.held.purse.within(a.ctx) }
 
 // shareFor returns the share in which the answer begins, if it is of that size.
 func (a *Answer) shareFor(size size) *share {
-	switch s := a.reader.shares; {
-	case size >= middling && a.ctx.Value(innerKey{}) != nil:
-		return &s.growth
-	case a.needsBucket():
-		return &s.cold[size]
-	default:
-		return &s.hot[size]
+	if a.needsBucket() {
+		return &a.reader.shares.cold[size]
 	}
+	return &a.reader.shares.hot[size]
 }
 
 // runBytes is the most that a decoded run takes.
@@ -84,34 +100,46 @@ func (a *Answer) needsBucket() bool { return a.mayBeCold || a.readsLabels() }
 
 // A patience says how long a query waits for memory.
 type patience struct {
+	rt sched.Runtime
 	by sched.Deadline
-	// progress renews the deadline whenever it grows.
-	progress *atomic.Int64
-	seen     int64
+	// The progress of that share renews the deadline.
+	in   *share
+	seen int64
 }
 
-func (a *Answer) inTurn(progress *atomic.Int64) *patience {
-	return &patience{by: sched.After(a.reader.rt, admissionTimeout), progress: progress, seen: progress.Load()}
+func (s *share) inTurn(rt sched.Runtime) *patience {
+	return &patience{rt, sched.After(rt, admissionTimeout), s, s.progress.Load()}
 }
 
-// bear returns why the answer should stop waiting, if it should.
-func (a *Answer) bear(p *patience) error {
-	if p.progress.Load() != p.seen {
-		*p = *a.inTurn(p.progress)
+// bear returns why a query should stop waiting, if it should.
+func (p *patience) bear(ctx context.Context, deadline sched.Deadline) error {
+	if p.in.busy.Load() > 0 {
+		p.in.progress.Add(1)
 	}
-	if p.by.Left() <= 0 || a.deadline.Left() <= 0 {
+	if p.in.progress.Load() != p.seen {
+		*p = *p.in.inTurn(p.rt)
+	}
+	if p.by.Left() <= 0 || deadline.Left() <= 0 {
 		return errRouterFull
 	}
-	return a.ctx.Err()
+	return ctx.Err()
 }
 
+// queues reports whether the answer waits its turn for the memory with which it starts.
+func (a *Answer) queues() bool { return !a.held.isInner && !a.held.purse.hasWhole() }
+
 // beginIn takes the memory with which the answer starts, in place of any that it had started with.
-func (a *Answer) beginIn(from *share, bytes int, p *patience) error {
-	owner, h := ownerOf(a.ctx), &a.held
+func (a *Answer) beginIn(from *share, bytes int, waits bool) error {
+	h := &a.held
+	owner := h.purse.owner
 	bytes = min(bytes, int(from.Ceiling())) // The rest counts as growth.
-	request := from.Ask(owner, int64(bytes))
-	for !request.Wait(min(pollInterval, p.by.Left())) {
-		if err := a.bear(p); err != nil && !request.Withdraw() {
+	switch {
+	case h.isInner:
+		return nil
+	case !a.queues():
+		from.Charge(owner, int64(bytes))
+	default:
+		if err := a.awaitStart(from, bytes, waits); err != nil {
 			return err
 		}
 	}
@@ -120,7 +148,26 @@ func (a *Answer) beginIn(from *share, bytes int, p *patience) error {
 	if h.from != nil {
 		h.from.Give(owner, int64(h.start))
 	}
-	h.from, h.start = from, bytes
+	h.from = from
+	h.set(bytes, h.needed)
+	h.purse.mu.Lock()
+	defer h.purse.mu.Unlock()
+	h.purse.from = from
+	return nil
+}
+
+func (a *Answer) awaitStart(from *share, bytes int, waits bool) error {
+	request, p := from.Ask(a.held.purse.owner, int64(bytes)), from.inTurn(a.reader.rt)
+	if !waits && !request.Wait(0) && !request.Withdraw() {
+		return errRouterFull
+	}
+	for waits && !request.Wait(min(pollInterval, p.by.Left())) {
+		if err := p.bear(a.ctx, a.deadline); err != nil && !request.Withdraw() {
+			return err
+		} else if err != nil {
+			break
+		}
+	}
 	return nil
 }
 
@@ -131,7 +178,7 @@ func (a *Answer) beginSmall(groups []timeline.GroupID, pageBytes int, size size)
 	if err := a.awaitOpening(share, bytes+spareBytes, groups); err != nil {
 		return err
 	}
-	if err := a.beginIn(share, bytes+spareBytes, a.inTurn(&share.progress)); err != nil {
+	if err := a.beginIn(share, bytes+spareBytes, true); err != nil {
 		return err
 	}
 	a.held.streams = bytes
@@ -146,9 +193,9 @@ func largePageBytes(n int) int { return 2*maxPageBytes + 4*n*leastPageBytes }
 func (a *Answer) largeBytes(n int) int { return a.streamBytes(n, largePageBytes(n)) + a.runBytes() }
 
 // becomeLarge takes the memory for a large answer of n streams, in place of any small memory.
-func (a *Answer) becomeLarge(n int, size size, p *patience) error {
+func (a *Answer) becomeLarge(n int, size size, waits bool) error {
 	h, bytes := &a.held, a.largeBytes(n)
-	if err := a.beginIn(a.shareFor(size), bytes+spareBytes+h.expected, p); err != nil {
+	if err := a.beginIn(a.shareFor(size), bytes+spareBytes+h.expected, waits); err != nil {
 		return err
 	}
 	more := bytes - h.streams
@@ -168,86 +215,49 @@ func (a *Answer) addStream(pageBytes int) error {
 
 // Reserve takes bytes from the query's memory budget until the answer is closed.
 func (a *Answer) Reserve(bytes int) (err error) {
-	if a.held.used += bytes; a.held.used > a.reader.shares.perQuery {
+	if a.held.used += bytes; a.held.used > a.reader.shares.perQuery || a.held.purse.wouldPass(bytes) {
 		return rpc.Errorf(rpc.Invalid, "the query needs more than its %d MiB of memory; choose a longer step, a shorter range or fewer meters", a.reader.shares.perQuery>>20)
 	}
-	if a.grow(bytes) > 0 {
+	if !a.grow(bytes) {
 		a.Aside(func() { err = a.awaitGrowth() })
 	}
 	return err
 }
 
-// grow adds to what the answer needs, and returns how much of that it lacks. It does not wait, and any task may call it.
-func (a *Answer) grow(bytes int) (lacking int) {
+// grow adds to what the answer needs, and reports whether it has all of that. It does not wait, and any task may call it.
+func (a *Answer) grow(bytes int) bool {
 	h := &a.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.needed += bytes
-	lacking = h.needed - h.start - h.grown - h.whole
-	if lacking <= 0 || h.freed {
-		return 0
-	}
-	step := max(lacking, growthStep)
-	if !a.reader.shares.growth.Take(ownerOf(a.ctx), int64(step), 0) {
-		return lacking
-	}
-	h.grown += step
-	return 0
+	return h.freed || h.set(h.start, h.needed+bytes)
 }
 
-// awaitGrowth waits until the answer has what it needs. Any task may call it.
-//
-// If all answers waited for their next step with the earlier ones in hand, none would end. So one that cannot grow also queues for all
-// that it may ever need. Whoever has that ends without waiting again, and frees its memory for the rest.
+// awaitGrowth follows a grow that has failed, and waits until the answer has what it needs. Any task may call it.
 func (a *Answer) awaitGrowth() error {
-	s := a.reader.shares
-	request, p := s.whole.Ask(ownerOf(a.ctx), int64(s.perQuery)), a.inTurn(&s.growth.progress)
-	for !request.Wait(pollInterval) {
-		if err := a.bear(p); (err != nil || a.grow(0) == 0) && !request.Withdraw() {
-			return err
-		}
+	if err := a.held.purse.overdrawn(); err != nil {
+		return err
 	}
-	a.held.keepWhole(s, ownerOf(a.ctx))
-	return nil
-}
-
-// keepWhole takes over the grant of all that an answer may need, and gives back what that makes needless.
-func (h *memory) keepWhole(s *shares, owner admit.Owner) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.freed || h.whole >= h.needed-h.start-h.grown {
-		s.whole.Give(owner, int64(s.perQuery))
-		return
-	}
-	if h.whole += s.perQuery; h.needed <= h.start+h.whole {
-		s.growth.Give(owner, int64(h.grown))
-		h.grown = 0
-	}
+	return a.held.purse.await(a.ctx, a.deadline)
 }
 
 // noteProgress tells the queries that wait for memory that this one is getting on. Any task may call it.
-func (a *Answer) noteProgress() {
-	h, s := &a.held, a.reader.shares
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.from.progress.Add(1)
-	if h.grown+h.whole > 0 {
-		s.growth.progress.Add(1)
-	}
-}
+func (a *Answer) noteProgress() { a.held.purse.noteProgress(true) }
 
 func (a *Answer) freeMemory() {
 	a.fetcher.close()
-	h, s, owner := &a.held, a.reader.shares, ownerOf(a.ctx)
+	h := &a.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.freed = true
-	if h.from != nil {
-		h.from.Give(owner, int64(h.start))
+	if h.freed = true; h.from != nil {
+		h.from.Give(h.purse.owner, int64(h.start))
 	}
-	s.growth.Give(owner, int64(h.grown))
-	s.whole.Give(owner, int64(h.whole))
+	if h.set(0, 0); h.purse == &h.own {
+		h.own.close()
+	}
 	if a.large {
-		s.borrowers.Add(-1)
+		a.reader.shares.borrowers.Add(-1)
 	}
+	h.purse.mu.Lock()
+	defer h.purse.mu.Unlock()
+	h.purse.answers--
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -244,9 +243,7 @@ func (a *Answer) admit(req *request, groups []timeline.GroupID, q plan.Plan) err
 	if a.few = q.Wanted > 0 && q.Wanted*wantedRowBytes <= smallPageBytes; !a.few && !req.survey.narrows() {
 		size = guessSize(req.op, scanned, a.partitions, a.began)
 	}
-	if size = max(size, a.leastSize); size == bulk && q.RefuseBulk {
-		return ErrBulk
-	}
+	size = max(size, a.leastSize)
 	req.work, a.held.expected = smallWork, q.Memory
 	if size >= middling {
 		req.pageBytes = min(a.reader.pageBytes, max(leastPageBytes, firstWindow/len(groups)))
@@ -254,7 +251,7 @@ func (a *Answer) admit(req *request, groups []timeline.GroupID, q plan.Plan) err
 		if err := a.awaitOpening(share, a.largeBytes(len(groups))+spareBytes+q.Memory, groups); err != nil {
 			return err
 		}
-		return a.becomeLarge(len(groups), size, a.inTurn(&share.progress))
+		return a.becomeLarge(len(groups), size, true)
 	}
 	req.pageBytes = min(a.reader.pageBytes, smallPageBytes, max(minPageBytes, maxPageBytes/len(groups)))
 	if a.few {
@@ -335,7 +332,7 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 // that, with what small queries need in hand, it fails with errOutgrown.
 func (a *Answer) widen(streams, unfinished int) error {
 	if !a.large {
-		err := a.becomeLarge(streams, middling, &patience{by: sched.After(a.reader.rt, 0), progress: new(atomic.Int64)})
+		err := a.becomeLarge(streams, middling, false)
 		if err != nil && !a.large {
 			return errOutgrown
 		} else if err != nil {

@@ -49,6 +49,34 @@ type fetched struct {
 	room room
 	// size is that of its body as it arrived, with any cells.
 	size int
+	// excess is what the answer has taken for it besides its room.
+	excess int
+}
+
+// excessOf returns how far a page's body has passed the size that was asked for. Most end a little after that, which does not count.
+func excessOf(body []byte, allowed int) int { return max(0, len(body)-allowed-spareBytes) }
+
+// keepExcess gives back what the page's body no longer needs.
+func (f *fetched) keepExcess(a *Answer, allowed int) {
+	if kept := min(f.excess, excessOf(f.body, allowed)); kept < f.excess {
+		a.grow(kept - f.excess)
+		f.excess = kept
+	}
+}
+
+// fetch is call for a page that will be kept. One of a report cannot end within a meter, and so may have any size. If the answer has
+// no memory for that, it lets the page go, waits, and asks again.
+func (p *pages) fetch(req request, priority priority) (_ fetched, onLink time.Duration, _ error) {
+	for a, taken := p.answer, 0; ; {
+		next, onLink, err := p.call(req, priority)
+		more := max(0, excessOf(next.body, req.pageBytes)-taken)
+		if taken += more; err != nil || more == 0 || a.grow(more) {
+			return fetched{page: next, size: len(next.body), excess: taken}, onLink, err
+		}
+		if err := a.awaitGrowth(); err != nil {
+			return fetched{}, 0, err
+		}
+	}
 }
 
 // call returns the page that req asks for, and how long it took outside its store.

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
@@ -63,9 +64,11 @@ type gatherer struct {
 	memory func() int
 
 	// The mutex guards the rest, and whatever those functions use.
-	mu     sync.Mutex
-	taken  int // of the router's memory
-	closed bool
+	mu      sync.Mutex
+	taken   int        // of the router's memory
+	job     *admit.Job // of the task that has the mutex
+	waiting int        // the changes that wait for memory
+	closed  bool
 }
 
 // gatherSums prepares the answer for an aggregate.
@@ -73,7 +76,7 @@ func (a *Answer) gatherSums(s *survey) {
 	fields := len(a.Fields)
 	cells := newGrid[tally](s.span, &a.steps, stepBytes(fields))
 	a.gatherer = &gatherer{
-		answer: a, addCells: cells.addTiles, memory: func() int { return cells.memory },
+		answer: a, addCells: func(p *parser) error { return cells.addTiles(p, a.gatherer.grant) }, memory: func() int { return cells.memory },
 		addNote: func(byte, *parser) error { return errMalformed },
 		rows: func() cursor {
 			return cells.rows(func(r *Rows, key []byte) { r.reset(key, fields) }, func(r *Rows, sum *tally, step point.Span) {
@@ -106,47 +109,64 @@ func (g *gatherer) takeCells(from *page, large bool) (err error) {
 	if from.body = bytes.Clone(p.Rest); p.Bad {
 		return errMalformed
 	}
-	add := func() { err = g.change(func() error { return g.addCells(&parser{varint.Reader{Rest: cells}}) }) }
+	add := func(job *admit.Job) {
+		err = g.changeIn(job, func() error { return g.addCells(&parser{varint.Reader{Rest: cells}}) })
+	}
 	if large {
-		g.answer.Assist(add)
+		g.answer.assist(add)
 	} else {
-		add()
+		add(nil)
 	}
 	return err
 }
 
-// change adds to the cells, and waits for the memory by which they have grown.
-func (g *gatherer) change(add func() error) error {
-	if err := g.changeCells(add); err != nil || g.answer.grow(0) == 0 {
-		return err
-	}
-	return g.answer.awaitGrowth()
-}
+// change adds to the cells, on the answer's own task.
+func (g *gatherer) change(add func() error) error { return g.changeIn(g.answer.job, add) }
 
-func (g *gatherer) changeCells(add func() error) error {
+func (g *gatherer) changeIn(job *admit.Job, add func() error) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
 		return errAbandoned
 	}
+	g.job = job
 	if err := add(); err != nil {
 		return err
 	}
 	return g.grant()
 }
 
-// grant counts the memory by which the cells have grown. It needs the mutex, and so cannot wait: the cells may run ahead of their
-// memory by a page's worth until the change ends.
+// grant returns once the answer has the memory for its cells and for some more tiles. A change must call it as they grow.
+// Other changes go on while it waits, but no cell moves.
 func (g *gatherer) grant() error {
-	const mostLacking = 4 * maxReportBytes
-	if g.memory() > g.answer.reader.shares.perQuery {
+	const ahead = 32 << 10
+	memory := g.memory()
+	if memory > g.answer.reader.shares.perQuery {
 		return errManyRows
 	}
-	grown := max(0, g.memory()-g.taken)
-	if g.taken += grown; grown > 0 && g.answer.grow(grown) > mostLacking {
-		return errRouterFull
+	more := 0
+	if memory > g.taken {
+		more = memory + ahead - g.taken
 	}
-	return nil
+	if g.taken += more; more == 0 && g.waiting == 0 || g.answer.grow(more) {
+		return nil
+	}
+	if err := g.awaitGrowth(); err != nil || !g.closed {
+		return err
+	}
+	return errAbandoned
+}
+
+func (g *gatherer) awaitGrowth() (err error) {
+	job := g.job
+	g.waiting++
+	g.mu.Unlock()
+	defer func() {
+		g.mu.Lock()
+		g.job, g.waiting = job, g.waiting-1
+	}()
+	job.Aside(func() { err = g.answer.awaitGrowth() })
+	return err
 }
 
 func (g *gatherer) close() {

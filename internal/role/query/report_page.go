@@ -87,7 +87,7 @@ func (g *pageGrid[C, P]) grant() error {
 	}
 	if g.memory-g.granted > ownStepMemory {
 		if g.account(); g.pager.starved {
-			return errFull
+			return g.pager.starvation(errManyRows)
 		}
 	}
 	return nil

@@ -96,6 +96,7 @@ type Call struct {
 	abandoned    atomic.Bool
 	fetching     atomic.Int64 // the processor time of its reads from the cold store
 	held, shared atomic.Int64 // bytes of sums, and how many of them came from the Server's memory
+	beyondMemory atomic.Bool  // all of that memory is too little
 	liveness
 
 	// The Server's mutex guards these.
@@ -276,10 +277,19 @@ func (c *Call) hold(bytes int) bool {
 		return true
 	}
 	if !c.sums.Try(int64(bytes)) {
+		c.beyondMemory.Store(c.shared.Load()+int64(bytes) > c.sums.Ceiling())
 		return false
 	}
 	c.shared.Add(int64(bytes))
 	return true
+}
+
+// starvation returns the error of a page that cannot go on after hold has failed. It is tooLarge if the page would not fit alone either.
+func (c *Call) starvation(tooLarge error) error {
+	if c.beyondMemory.Load() {
+		return tooLarge
+	}
+	return errFull
 }
 
 func (c *Call) dropHeld() {

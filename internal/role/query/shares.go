@@ -9,8 +9,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// mostQueryMemory is the most that one query may take, on a router that has room for that.
-const mostQueryMemory = 240 << 20
+// mostQueryMemory is the most that one query may take, on a router that has room for that. A modest one takes a modestPart of it.
+const mostQueryMemory, modestPart = 240 << 20, 16
 
 type ownerKey struct{}
 
@@ -29,6 +29,7 @@ type share struct {
 	*admit.Budget
 	// progress grows while stores answer the calls of the queries that hold it, or have them in a queue. Some of it will then come free.
 	progress atomic.Int64
+	busy     atomic.Int64  // the holders that are computing, and so cannot tell of their progress
 	openings *admit.Budget // see awaitOpening
 }
 
@@ -44,6 +45,7 @@ type shares struct {
 	usual     *admit.Budget // all but whole
 	hot, cold [sizes]share
 	growth    share         // what answers need beyond their start, bit by bit
+	modest    *admit.Budget // the same for impatient requests while they are small, so that larger ones cannot shut them out
 	whole     *admit.Budget // all that an answer may ever need, once growth has run out
 	ahead     *admit.Budget
 	borrowers atomic.Int64 // the large answers, which have equal parts of ahead
@@ -62,7 +64,7 @@ func newShares(rt sched.Runtime, all *admit.Budget) *shares {
 		s.hot[size].open(rt, part(name, 0.08, ceiling))
 		s.cold[size].open(rt, part(name+"_cold", 0.08, ceiling))
 	}
-	s.growth.open(rt, part("growth", 0.1, 0.5))
+	s.growth.Budget, s.modest = part("growth", 0.1, 0.5), part("modest", 0.1, 0.2)
 	s.ahead = part("ahead", 0, 0.16)
 	s.perQuery = int(min(mostQueryMemory, s.whole.Ceiling()))
 	return s

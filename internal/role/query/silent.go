@@ -73,17 +73,20 @@ func (o opening) giveBack() {
 
 // awaitOpening waits, with no memory in hand, until the query may take so much of a share for its groups' first pages.
 func (a *Answer) awaitOpening(in *share, bytes int, groups []timeline.GroupID) error {
+	if !a.queues() {
+		return nil
+	}
 	r := a.reader
 	group := r.standings.slowest(groups, a.needsBucket())
 	o := opening{in.openings, ownerOf(a.ctx) + admit.Owner(" "+strconv.Itoa(int(group.id))), min(int64(bytes), in.openings.Ceiling())}
 	request := o.from.Ask(o.owner, o.bytes)
-	forShare, forGroup, last := a.inTurn(&in.progress), sched.After(r.rt, admissionTimeout), standing{}
+	forShare, forGroup, last := in.inTurn(r.rt), sched.After(r.rt, admissionTimeout), standing{}
 	for !request.Wait(min(pollInterval, forShare.by.Left())) {
 		now := r.standings.get(group)
 		if now.open == 0 || now.queued > 0 || now.answered != last.answered {
 			forGroup, last = sched.After(r.rt, admissionTimeout), now
 		}
-		err := a.bear(forShare)
+		err := forShare.bear(a.ctx, a.deadline)
 		if silence := admissionTimeout - forGroup.Left(); silence >= admissionTimeout || err != nil && silence >= admissionTimeout/2 {
 			err = groupAwayError{rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering; ask again", group.id)}
 		}

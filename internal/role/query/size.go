@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -9,9 +8,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
-
-// ErrBulk answers a query with RefuseBulk.
-var ErrBulk = errors.New("the query reads in bulk")
 
 // size is a router's guess at what a query will cost, made before it asks any store. A wrong guess changes no answer.
 type size uint8

@@ -55,7 +55,7 @@ func (s *stream) nextRun() (err error) {
 		s.page.body, err = s.head.cut(s.coded)
 		return err
 	}
-	s.answer.fetcher.used(&s.pages, s.page.room)
+	s.answer.fetcher.used(&s.pages, &s.page)
 	s.head, s.page.body, s.coded = run{time: math.MinInt64, meter: []byte(s.page.next.meter)}, nil, nil
 	return nil
 }

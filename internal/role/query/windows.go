@@ -255,7 +255,7 @@ func (a *Answer) gatherWindows(s *survey) {
 	b := &windowBooks{evaluator: newEvaluator(s)}
 	nextSeries := cursor(b.nextSeries)
 	a.gatherer = &gatherer{
-		answer: a, addCells: b.addCells, addNote: b.addNote, memory: b.memory, rows: b.groups,
+		answer: a, addCells: func(p *parser) error { return b.addCells(p, a.gatherer.grant) }, addNote: b.addNote, memory: b.memory, rows: b.groups,
 		endMeter: func(meter []byte) (cursor, error) { return nextSeries, b.endMeter(meter) },
 	}
 }
@@ -268,7 +268,7 @@ func (b *windowBooks) memory() int {
 	return bytes
 }
 
-func (b *windowBooks) addCells(p *parser) error {
+func (b *windowBooks) addCells(p *parser, grant func() error) error {
 	switch {
 	case len(p.Rest) == 0:
 		return nil
@@ -277,7 +277,7 @@ func (b *windowBooks) addCells(p *parser) error {
 	case b.Across.Kind == plan.Quantile:
 		b.cells.grow(len(p.Rest) * windows.SampleBytes / 8)
 	}
-	return b.cells.addTiles(p)
+	return b.cells.addTiles(p, grant)
 }
 
 func (b *windowBooks) addNote(kind byte, note *parser) error {

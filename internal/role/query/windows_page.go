@@ -97,7 +97,7 @@ func (w *windowsPage) holdPoints() error {
 	case n > maxWindowPoints:
 		return errManyPoints
 	case !w.hold((n - w.heldPoints) * 2 * windowPointBytes):
-		return errFull
+		return w.starvation(errManyPoints)
 	default:
 		w.heldPoints = n
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 
 	"bytes"
 
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/promql"
 )
@@ -37,7 +39,12 @@ type scrape struct {
 	// seen has the value of each series, by its name and labels.
 	seen     map[string]float64
 	warnings []string
+	// hold has the bytes that they take.
+	hold  *query.Hold
+	bytes int
 }
+
+var errLargeScrape = rpc.Errorf(rpc.Invalid, "the scrape needs more than its memory; keep the series beyond a threshold, or give them fewer labels")
 
 func (p *promAPI) federate(w http.ResponseWriter, r *http.Request, f *readForm) error {
 	at, warnings := p.timeOf(f)
@@ -48,14 +55,24 @@ func (p *promAPI) federate(w http.ResponseWriter, r *http.Request, f *readForm) 
 	if f.err != nil {
 		return f.err
 	}
-	s := scrape{families: map[string]*dto.MetricFamily{}, seen: map[string]float64{}, warnings: warnings}
-	for _, text := range f.values["match[]"] {
+	return p.reader.Afford(f.ctx, func(ctx context.Context) error {
+		s := scrape{families: map[string]*dto.MetricFamily{}, seen: map[string]float64{}, warnings: slices.Clone(warnings), hold: query.NewHold(ctx)}
+		if err := s.gather(ctx, p.engine, request, f.values["match[]"]); err != nil {
+			return err
+		}
+		defer s.hold.Busy()()
+		return s.send(w, r)
+	})
+}
+
+func (s *scrape) gather(ctx context.Context, engine *promql.Engine, request promql.Request, expressions []string) error {
+	for _, text := range expressions {
 		name, refusal := "", error(nil)
 		if request.Expr = text; namedExpression.MatchString(text) {
 			parts := namedExpression.FindStringSubmatch(text)
 			name, request.Expr = parts[1], parts[2]
 		}
-		err := p.engine.Evaluate(f.ctx, request, func(result parser.Value, notes promql.Notes) {
+		err := engine.Evaluate(ctx, request, func(result parser.Value, notes promql.Notes) {
 			s.warnings, refusal = append(s.warnings, notes.Warnings...), s.addResult(name, result)
 		})
 		if err = cmp.Or(err, refusal); err != nil {
@@ -63,10 +80,7 @@ func (p *promAPI) federate(w http.ResponseWriter, r *http.Request, f *readForm) 
 		}
 	}
 	s.warnings = slices.Compact(slices.Sorted(slices.Values(s.warnings)))
-	if err := s.add(warningsMetric, labels.EmptyLabels(), float64(len(s.warnings))); err != nil {
-		return err
-	}
-	return s.send(w, r)
+	return s.add(warningsMetric, labels.EmptyLabels(), float64(len(s.warnings)))
 }
 
 func (s *scrape) addResult(name string, result parser.Value) error {
@@ -95,6 +109,12 @@ func (s *scrape) add(name string, metric labels.Labels, value float64) error {
 		return nil
 	case len(s.seen) == maxListed:
 		return rpc.Errorf(rpc.Invalid, "the scrape has more than %d series; keep those beyond a threshold, as in sum by (transformer) (load) > 150", maxListed)
+	}
+	// The key is also in the series' labels, and in their text.
+	const seriesBytes, labelBytes, copies = 300, 100, 4
+	s.bytes += seriesBytes + labelBytes*metric.Len() + copies*len(key)
+	if err := s.hold.GrowTo(s.bytes, errLargeScrape); err != nil {
+		return err
 	}
 	if s.seen[key] = value; s.families[name] == nil {
 		s.families[name] = &dto.MetricFamily{Name: &name, Type: dto.MetricType_GAUGE.Enum()}

@@ -203,15 +203,21 @@ func sendListing[T any](p *promAPI, w http.ResponseWriter, f *readForm, ofMeters
 	if f.err != nil {
 		return f.err
 	}
-	listing.Notes = new(promql.Notes)
-	items, err := list(f.ctx, listing)
+	return p.reader.Afford(f.ctx, func(ctx context.Context) error {
+		listing.Notes = new(promql.Notes)
+		items, err := list(ctx, listing)
+		return sendItems(w, listing, ofMeters && f.text("start") == "", items, err)
+	})
+}
+
+func sendItems[T any](w http.ResponseWriter, listing promql.Listing, lookedBack bool, items []T, err error) error {
 	answer := promAnswer{Status: "success", Data: items, Warnings: listing.Notes.Warnings}
 	if lost, ok := errors.AsType[*query.LostError](err); ok {
 		answer.Warnings = append(answer.Warnings, promql.LostWarning(lost))
 	} else if err != nil {
 		return err
 	}
-	if ofMeters && f.text("start") == "" {
+	if lookedBack {
 		answer.Warnings = append(answer.Warnings, lookedBackWarning(listing.From, "start"))
 	}
 	if len(items) > listing.Limit {

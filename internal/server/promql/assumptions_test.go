@@ -11,8 +11,6 @@ import (
 	prom "github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
-
-	"github.com/veltra-grid/wattshed/internal/role/query"
 )
 
 // The querier relies on behaviour of Prometheus's engine that its interfaces do not promise. If a new version fails a test
@@ -40,7 +38,7 @@ func runOn(t *testing.T, r Request, answer func(*use, *storage.SelectHints) []pr
 		delete(planned.uses, matchers[0])
 		return &seriesSet{rest: answer(u, hints)}
 	}}
-	q, err := newEngine(nil, query.Turns{}, rewrites).prepare(t.Context(), r, source, lookback)
+	q, err := newEngine(nil, turns{}, rewrites).prepare(t.Context(), r, source, lookback)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -27,6 +27,8 @@ const (
 	batchSamples = maxSamples / 32
 	// A query evaluates batches on up to half of the router's cores, and at most maxBatches at once.
 	maxBatches = 4
+	// On a small router, a batch has one sample for each batchPart bytes of a query's memory.
+	batchPart = 1024
 )
 
 var errNoMoreBatches = errors.New("no more batches are wanted")
@@ -72,10 +74,11 @@ type feed struct {
 // evaluateInBatches passes each series of a part's result to keep, during which alone it is valid. The spoiler is that of
 // the part's place in its query.
 func (e *Engine) evaluateInBatches(ctx context.Context, r Request, spoiler parser.Node, notes *Notes, keep func(prom.Series) error) error {
-	b := &batches{ctx: ctx, samples: e.batchSamples}
+	b := &batches{ctx: ctx, samples: min(e.batchSamples, int64(e.reader.QueryMemory()/batchPart))}
 	defer func() {
 		for _, f := range b.feeds {
 			f.stop()
+			f.budget.hold.Release()
 			notes.join(f.notes)
 		}
 	}()
@@ -171,9 +174,10 @@ func (b *batch) next(l *loader, matchers []*labels.Matcher) (storage.SeriesSet, 
 func newFeed(ctx context.Context, l *loader, key string, samples int64) *feed {
 	f := &feed{loader: l, key: key}
 	l.querier = new(*l.querier)
+	l.budget.hold = query.NewHold(ctx)
 	f.resume, f.stop = iter.Pull(func(yield func(string) bool) {
 		l.betweenMeters = func(next []byte) error {
-			for max(l.budget.samples, l.budget.room) >= samples && len(l.series) > 0 {
+			for l.budget.size() >= samples && len(l.series) > 0 {
 				if err := l.settleZerosSoFar(ctx); err != nil {
 					return err
 				}
@@ -197,11 +201,8 @@ func before(series []prom.Series, end string) int {
 // dropBefore forgets the series of a batch that has been evaluated.
 func (f *feed) dropBefore(end string) {
 	f.series, f.counts = slices.Delete(f.series, 0, before(f.series, end)), slices.Delete(f.counts, 0, before(f.counts, end))
-	f.budget.samples, f.budget.room = 0, 0
-	for _, s := range f.series {
-		f.budget.addSeries(f.use)
-		f.budget.samples += int64(len(s.Floats))
-	}
+	f.budget.samples, f.budget.room, f.budget.labelled = 0, 0, 0
+	f.budget.addLoaded(f.use, f.series)
 }
 
 // batchSet is a selector's series in one batch. The engine reads it only after it has asked for all the selectors, and so once
@@ -217,7 +218,10 @@ type batchSet struct {
 func (s *batchSet) Next() bool {
 	if q := s.querier; q != nil {
 		q.batch.take()
-		s.querier, s.err = nil, q.charge(s.use, s.rest)
+		q.budget.addLoaded(s.use, s.rest)
+		if s.querier, s.err = nil, cmp.Or(q.charge(s.use, s.rest), q.budget.reserve()); s.err == nil && q.rest == nil {
+			s.err = q.awaitTurn(q.batch.ctx)
+		}
 		q.err = cmp.Or(q.err, s.err)
 	}
 	return s.err == nil && s.seriesSet.Next()

@@ -57,7 +57,7 @@ func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
 			r.Expr = expr
 			wantErr := engine.Evaluate(t.Context(), r, func(result parser.Value, notes Notes) { want, wantNotes = samplesOf(result), notes })
 			for _, engine.batchSamples = range []int64{1, 150, 1 << 20} {
-				err := engine.evaluateInParts(t.Context(), r, errTooManySamples, func(result parser.Value, notes Notes) { got, gotNotes = samplesOf(result), notes })
+				err := engine.inBatches(t.Context(), r, func(result parser.Value, notes Notes) { got, gotNotes = samplesOf(result), notes })
 				alike := func(a, b float64) bool {
 					return math.IsNaN(a) && math.IsNaN(b) || math.Signbit(a) == math.Signbit(b) && (a == b || math.Abs(a-b) <= 1e-9*math.Abs(b))
 				}
@@ -110,6 +110,11 @@ func TestAChartOfAFleetIsAnsweredWhicheverLimitItFirstMeets(t *testing.T) {
 			t.Errorf("%s gave %.100s: %v", expr, fmt.Sprint(got), err)
 		}
 	}
+}
+
+// inBatches evaluates a request as if it were too large.
+func (e *Engine) inBatches(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
+	return e.attempt(ctx, &r, func(ctx context.Context) error { return e.evaluateInParts(ctx, r, errTooManySamples, use) })
 }
 
 func TestQueriesOfTheFleetLeaveTurnsForSmallOnes(t *testing.T) {

@@ -24,9 +24,6 @@ const (
 	// Timeout bounds every query.
 	Timeout = 2 * time.Minute
 
-	// maxRunning is how many queries are evaluated at once, and maxBulk how many of them may read in bulk. Only maxCold may read
-	// cold time, since the cold store may hang. Others wait their turn.
-	maxRunning, maxBulk, maxCold = 8, 5, 4
 	// lookback is how long a sample stays current, unless cold buckets lie further apart.
 	lookback = 5 * time.Minute
 	// subqueryStep is the step of a subquery that names none.
@@ -40,8 +37,8 @@ type Engine struct {
 	// The parser rewrites what it reads, and the plain one does not.
 	parser, plain parser.Parser
 	// batchSamples starts as the constant, and tests lower it.
-	batchSamples                int64
-	turns, bulkTurns, coldTurns query.Turns
+	batchSamples int64
+	turns        turns
 	// pushesDown lets the stores evaluate what they can. Tests turn it off, to compare the two ways.
 	pushesDown bool
 	// ofPoints takes each mean from the points themselves, for values whose sum could overflow.
@@ -50,14 +47,13 @@ type Engine struct {
 
 // NewEngine returns an Engine that reads through the reader.
 func NewEngine(reader *query.Reader) *Engine {
-	turns := reader.NewTurns(maxRunning)
+	turns := newTurns(reader)
 	e := newEngine(reader, turns, rewrites)
 	e.ofPoints = newEngine(reader, turns, rewritesButMean())
-	e.bulkTurns, e.coldTurns = reader.NewTurns(maxBulk), reader.NewTurns(maxCold)
 	return e
 }
 
-func newEngine(reader *query.Reader, turns query.Turns, rewrites map[string]string) *Engine {
+func newEngine(reader *query.Reader, turns turns, rewrites map[string]string) *Engine {
 	syntax := summaryParser{parser.NewParser(parser.Options{}), rewrites}
 	return &Engine{reader: reader, parser: syntax, plain: syntax.Parser, batchSamples: batchSamples, pushesDown: true, turns: turns, engine: prom.NewEngine(prom.EngineOpts{
 		Logger: slog.Default(), MaxSamples: maxSamples, Timeout: Timeout, Parser: syntax,
@@ -73,13 +69,11 @@ type Request struct {
 	Step       time.Duration
 	Lookback   time.Duration // 0 for the default
 
-	bulk, cold bool // it has a turn for reading so
-	naming     naming
+	naming   naming
+	warnings []string // of its names
 	// parsed has the expression until an evaluation takes it, which may change it.
 	parsed *parser.Expr
 }
-
-var errCold = errors.New("the query reads cold time")
 
 // ExecutionError is a fault of the query that showed only when it ran.
 type ExecutionError struct{ error }
@@ -88,43 +82,45 @@ type ExecutionError struct{ error }
 func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	warnings, err := e.checkExpr(ctx, &r)
-	if err != nil {
-		return err
-	}
 	useWarned := func(result parser.Value, notes Notes) {
-		notes.Warnings = slices.Concat(warnings, notes.Warnings)
+		notes.Warnings = slices.Concat(r.warnings, notes.Warnings)
 		use(result, notes)
 	}
-	for {
-		switch err := e.evaluateInTurn(ctx, r, useWarned); {
-		case errors.Is(err, errCold):
-			r.cold = true
-		case errors.Is(err, query.ErrBulk):
-			r.bulk = true
-		default:
-			return err
-		}
+	err := e.evaluateAnySize(ctx, &r, useWarned)
+	if errors.Is(err, errHuge) {
+		return e.ofPoints.evaluateAnySize(ctx, &r, useWarned)
 	}
+	return err
 }
 
-// checkExpr parses in a turn, since that may take much memory, and holds none while it asks for the labels. It sets the request's naming.
-func (e *Engine) checkExpr(ctx context.Context, r *Request) (warnings []string, err error) {
-	if err := e.turns.Take(ctx); err != nil {
-		return nil, err
-	}
-	var expr parser.Expr
-	if err = checkText(r.Expr); err == nil {
-		expr, err = e.plain.ParseExpr(r.Expr)
-	}
-	e.turns.Give(ctx)
+// attempt runs one way of evaluating a request, with memory of its own. That may be more than once.
+func (e *Engine) attempt(ctx context.Context, r *Request, way func(context.Context) error) error {
+	return e.reader.Afford(ctx, func(ctx context.Context) error {
+		patterns := query.NewHold(ctx)
+		defer patterns.Release()
+		err := checkText(patterns, r.Expr)
+		if err == nil && r.parsed == nil {
+			err = e.nameRequest(ctx, r)
+		}
+		if err != nil {
+			return err
+		}
+		return way(ctx)
+	})
+}
+
+// nameRequest parses a request, and sets its naming.
+func (e *Engine) nameRequest(ctx context.Context, r *Request) error {
+	expr, err := e.plain.ParseExpr(r.Expr)
 	if err != nil {
-		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
-	r.parsed = &expr
 	expected, made := namesIn(expr)
-	r.naming, warnings, err = e.name(ctx, expected, made...)
-	return append(warnings, e.confirmMetrics(ctx, parser.ExtractSelectors(expr))...), err
+	if r.naming, r.warnings, err = e.name(ctx, expected, made...); err != nil {
+		return err
+	}
+	r.parsed, r.warnings = &expr, append(r.warnings, e.confirmMetrics(ctx, parser.ExtractSelectors(expr))...)
+	return nil
 }
 
 // parse returns a tree of the request's expression that the caller may change.
@@ -136,51 +132,16 @@ func (e *Engine) parse(r Request) (expr parser.Expr, _ error) {
 	return expr, nil
 }
 
-// takeTurns waits for a query's turns, and returns what ends them. No query waits for a cold turn with another in hand.
-func (e *Engine) takeTurns(ctx context.Context, cold, bulk bool) (give func(), _ error) {
-	var all, taken []query.Turns
-	if cold {
-		all = append(all, e.coldTurns)
-	}
-	if bulk {
-		all = append(all, e.bulkTurns)
-	}
-	give = func() {
-		for _, turns := range taken {
-			turns.Give(ctx)
-		}
-	}
-	for _, turns := range append(all, e.turns) {
-		if err := turns.Take(ctx); err != nil {
-			give()
-			return nil, err
-		}
-		taken = append(taken, turns)
-	}
-	return give, nil
-}
-
-func (e *Engine) evaluateInTurn(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
-	give, err := e.takeTurns(ctx, r.cold, r.bulk)
-	if err != nil {
-		return err
-	}
-	defer give()
-	err = e.evaluateAnySize(ctx, r, use)
-	if errors.Is(err, errHuge) {
-		return e.ofPoints.evaluateAnySize(ctx, r, use)
-	}
-	return err
-}
-
-func (e *Engine) evaluateAnySize(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
-	if err := e.evaluateOnStores(ctx, r, use); !errors.Is(err, errNotPushed) {
+func (e *Engine) evaluateAnySize(ctx context.Context, r *Request, use func(parser.Value, Notes)) error {
+	err := e.attempt(ctx, r, func(ctx context.Context) error { return e.evaluateOnStores(ctx, *r, use) })
+	if !errors.Is(err, errNotPushed) {
 		return err
 	}
 	var source *querier
-	err := e.evaluate(ctx, r, func(q *querier) { source = q }, use)
-	if source.budget.samples > 0 && isTooLarge(err) {
-		return e.evaluateInParts(ctx, r, err, use)
+	err = e.attempt(ctx, r, func(ctx context.Context) error { return e.evaluate(ctx, *r, func(q *querier) { source = q }, use) })
+	if refusal := err; isTooLarge(refusal) && source.budget.samples > 0 {
+		source = nil // Its series are not held any more.
+		return e.attempt(ctx, r, func(ctx context.Context) error { return e.evaluateInParts(ctx, *r, refusal, use) })
 	}
 	return err
 }
@@ -189,7 +150,7 @@ func (e *Engine) evaluateAnySize(ctx context.Context, r Request, use func(parser
 func isTooLarge(err error) bool {
 	failed, _ := errors.AsType[ExecutionError](err)
 	_, inEngine := errors.AsType[prom.ErrTooManySamples](failed.error)
-	return inEngine || errors.Is(err, errTooManySamples) || errors.Is(err, errTooMuchRoom)
+	return inEngine || errors.Is(err, errTooManySamples) || errors.Is(err, errTooMuchRoom) || errors.Is(err, errTooMuchMemory)
 }
 
 // evaluateInParts is for a query that is too large, and returns that refusal if it has no parts. Aggregates that the stores can pool
@@ -215,8 +176,9 @@ func (e *Engine) evaluate(ctx context.Context, r Request, prepare func(*querier)
 	source := &querier{
 		engine: e, request: r, sumsMeans: e.ofPoints != nil,
 		Querier: storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
-		lookback: e.lookbackOf(r),
+		lookback: e.lookbackOf(r), budget: budget{hold: query.NewHold(ctx)},
 	}
+	defer source.close()
 	prepare(source)
 	q, err := e.prepare(ctx, r, source, source.lookback)
 	if err != nil {
@@ -238,8 +200,13 @@ func (e *Engine) evaluate(ctx context.Context, r Request, prepare func(*querier)
 		}
 	}
 	source.uses, source.budget.staticCost = p.uses, p.cost
+	if len(p.uses) == 0 {
+		if err := source.awaitTurn(ctx); err != nil {
+			return err
+		}
+	}
 	result := q.Exec(ctx)
-	switch {
+	switch source.endTurn(); {
 	case source.err != nil:
 		return source.err
 	case result.Err == nil:

@@ -116,7 +116,7 @@ func (f *fold) groupOf(metric labels.Labels) *foldedGroup {
 	if !known {
 		place, f.places[string(f.key)] = len(f.groups), len(f.groups)
 		f.groups = append(f.groups, foldedGroup{metric.MatchLabels(!f.without, f.names...), make([]windows.Tally, f.steps)})
-		f.budget.addSeries(f.use)
+		f.budget.addSeries(f.use, f.groups[place].metric)
 		f.budget.samples += tallySamples * int64(f.steps)
 	}
 	return &f.groups[place]

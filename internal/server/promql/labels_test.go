@@ -190,13 +190,10 @@ func (n *network) eachWay(t *testing.T, r Request) iter.Seq2[string, map[string]
 			n.engine.pushesDown, n.engine.batchSamples = way == "stores", cmp.Or(n.batchSamples, 100)
 			var err error
 			ctx := query.WithAccess(t.Context(), n.access)
-			// Only Evaluate takes further turns when a query needs them.
-			if r.cold, r.bulk = true, way == "batches"; way != "batches" {
+			if way != "batches" {
 				err = n.engine.Evaluate(ctx, r, use)
-			} else if _, err = n.engine.checkExpr(ctx, &r); err == nil {
-				if err = n.engine.evaluateInParts(ctx, r, errTooManySamples, use); isTooLarge(err) {
-					continue // It has no parts.
-				}
+			} else if err = n.engine.inBatches(ctx, r, use); isTooLarge(err) {
+				continue // It has no parts.
 			}
 			if err != nil {
 				t.Fatalf("%s from %v by %v, by the %s: %v", r.Expr, r.Start.Unix(), r.Step, way, err)

@@ -1,6 +1,7 @@
 package promql
 
 import (
+	"errors"
 	"fmt"
 	"regexp/syntax"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/util/strutil"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -21,7 +23,7 @@ const (
 	maxPatternSize = 1 << 20
 	// maxSubquerySteps bounds the steps of all subqueries together. Three years by 2 minutes fit.
 	maxSubquerySteps = 1_000_000
-	// maxLabelBytes bounds what label_replace and label_join could make. Up to usualLabelBytes cost nothing more.
+	// maxLabelBytes bounds what label_replace and label_join could make. Up to usualLabelBytes of all such labels count as no samples.
 	maxLabelBytes, usualLabelBytes = 16 << 10, 1 << 10
 
 	// Work is counted in looks at one sample, of 2 to 5 ns each. A step of one series costs stepWork, and a look by a
@@ -42,6 +44,8 @@ const (
 
 var (
 	errTooManySamples = ExecutionError{fmt.Errorf("the query would load more than %d samples; choose fewer meters or a longer step", maxSamples)}
+	errTooMuchMemory  = ExecutionError{errors.New("the query needs more than its memory; choose fewer meters, fewer labels or a longer step")}
+	errLargePatterns  = rpc.Errorf(rpc.Invalid, "the query's patterns need more than its memory; choose the meters by a label, or ask for fewer at a time")
 	errTooMuchRoom    = ExecutionError{fmt.Errorf("the query's series times its steps could pass %d, where count_values and a join that copies labels "+
 		"can make a series at every step; choose fewer meters or a longer step", maxRoom)}
 	errTooMuchWork = ExecutionError{fmt.Errorf(
@@ -49,42 +53,62 @@ var (
 		maxSeriesWork/1_000_000, maxWork/1_000_000)}
 )
 
-// checkText refuses PromQL that would cost too much to parse.
-func checkText(texts ...string) error {
-	tokens, size := 0, 0
+// checkText refuses PromQL that would cost too much to parse. Any hold grows to what its patterns will take.
+func checkText(hold *query.Hold, texts ...string) error {
+	tokens, cost := 0, patternCost{hold: hold}
 	for _, text := range texts {
 		var token, previous parser.Item
 		for lexer := parser.Lex(text); token.Typ != parser.EOF && token.Typ != parser.ERROR; previous = token {
 			lexer.NextItem(&token)
-			tokens++
-			if token.Typ == parser.STRING && previous.Typ != parser.EQL && previous.Typ != parser.NEQ {
-				size += patternSize(token.Val)
-			}
-			if tokens > maxTokens {
+			if tokens++; tokens > maxTokens {
 				return rpc.Errorf(rpc.Invalid, "the query has more than %d names, numbers and signs", maxTokens)
 			}
-			if size > maxPatternSize {
-				return rpc.Errorf(rpc.Invalid, "the query's patterns have more than %d characters, with their repeats written out", maxPatternSize)
+			if token.Typ == parser.STRING && previous.Typ != parser.EQL && previous.Typ != parser.NEQ {
+				if err := cost.add(token.Val); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return nil
 }
 
-// patternSize returns about how many instructions a quoted pattern compiles to. The parser reports a bad one.
-func patternSize(quoted string) int {
+// patternCost has about how many instructions some patterns compile to, and the memory of that.
+type patternCost struct {
+	size, bytes int
+	hold        *query.Hold
+}
+
+// add counts a quoted pattern. The parser reports a bad one.
+func (c *patternCost) add(quoted string) error {
+	// A list of plain texts is never compiled, and each of Unicode's classes is a table.
+	const listBytes, instructionBytes, classBytes = 4, 200, 32 << 10
 	if len(quoted) > maxPatternSize {
-		return len(quoted)
+		return c.grow(len(quoted), 0)
 	}
 	text, _ := strutil.Unquote(quoted)
-	if !strings.Contains(text, "{") { // Only a counted repeat makes it longer.
-		return len(text)
+	if !strings.ContainsAny(text, `\.+*?()[]{}^$`) {
+		return c.grow(len(text), listBytes*len(text))
 	}
-	pattern, err := syntax.Parse(text, syntax.Perl)
-	if err != nil {
-		return len(text)
+	classes := strings.Count(text, `\p`) + strings.Count(text, `\P`)
+	// Only a counted repeat makes it longer.
+	if err := c.grow(len(text), instructionBytes*len(text)+classBytes*classes); err != nil || !strings.Contains(text, "{") {
+		return err
 	}
-	return max(len(text), expandedSize(pattern))
+	more := 0
+	if pattern, err := syntax.Parse(text, syntax.Perl); err == nil {
+		more = max(0, expandedSize(pattern)-len(text))
+	}
+	return c.grow(more, instructionBytes*more)
+}
+
+func (c *patternCost) grow(size, bytes int) error {
+	if c.size, c.bytes = c.size+size, c.bytes+bytes; c.size > maxPatternSize {
+		return rpc.Errorf(rpc.Invalid, "the query's patterns have more than %d characters, with their repeats written out", maxPatternSize)
+	} else if c.hold == nil {
+		return nil
+	}
+	return c.hold.GrowTo(c.bytes, errLargePatterns)
 }
 
 func expandedSize(re *syntax.Regexp) int {
@@ -111,7 +135,10 @@ func workOfVisit(function string) int64 {
 // staticCost is what a query costs whatever its data.
 type staticCost struct {
 	subquerySteps, work, mostWork, room int64
-	labelBytes                          int
+	// labelBytes bounds the longest label, and madeBytes all those that the query gives one series.
+	labelBytes, madeBytes int
+	// bred is how many series it may make from none.
+	bred int64
 }
 
 // addSubquery reports whether the steps are within their limit.
@@ -137,42 +164,40 @@ func (c *staticCost) check() error {
 	return nil
 }
 
-// longestLabel returns a bound on the length of a label's value in the result of the node.
-func longestLabel(node parser.Node) int {
+// measureLabels returns a bound on the length of a label's value in the result of the node. It notes that of each label that is made.
+func measureLabels(node parser.Node, made map[string]int) int {
 	longest := point.MaxMeterLen
 	for _, child := range parser.Children(node) {
-		longest = max(longest, longestLabel(child))
+		longest = max(longest, measureLabels(child, made))
 	}
-	call, _ := node.(*parser.Call)
-	if call == nil || !strings.HasPrefix(call.Func.Name, "label_") || longest > maxLabelBytes {
-		return longest
+	var name parser.Expr
+	length := 0
+	switch node := node.(type) {
+	case *parser.AggregateExpr:
+		if node.Op == parser.COUNT_VALUES {
+			name, length = node.Param, len("-1.7976931348623157e+308")
+		}
+	case *parser.Call:
+		if !strings.HasPrefix(node.Func.Name, "label_") || longest > maxLabelBytes {
+			break
+		}
+		text := unwrapped(node.Args[2]).(*parser.StringLiteral).Val
+		if name, length = node.Args[1], len(text)+strings.Count(text, "$")*longest; node.Func.Name == "label_join" {
+			length = (len(node.Args) - 3) * (longest + len(text))
+		}
 	}
-	text := unwrapped(call.Args[2]).(*parser.StringLiteral).Val
-	if call.Func.Name == "label_join" {
-		return max(longest, (len(call.Args)-3)*(longest+len(text)))
+	for _, name := range textsOf(name) {
+		made[name] = max(made[name], length)
 	}
-	return max(longest, len(text)+strings.Count(text, "$")*longest)
+	return max(longest, length)
 }
 
-// budget counts what the series of one query will cost the engine.
-type budget struct {
-	staticCost
-	samples int64
-	// ranked counts the bare values that quantiles keep.
-	ranked int64
-}
-
-func (b *budget) addSeries(u *use) {
-	b.samples += seriesSamples + int64(max(0, b.labelBytes-usualLabelBytes))/16
-	b.room += u.roomOfSeries
-}
-
-func (b *budget) checkMemory() error {
-	if b.samples > maxSamples || b.ranked > maxRanked {
-		return errTooManySamples
+// labelCost returns what an expression's labels cost.
+func labelCost(expr parser.Expr) (c staticCost) {
+	made := map[string]int{}
+	c.labelBytes = measureLabels(expr, made)
+	for name, length := range made {
+		c.madeBytes += len(name) + length
 	}
-	if b.room > maxRoom {
-		return errTooMuchRoom
-	}
-	return nil
+	return c
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/prometheus/common/model"
+
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -28,19 +29,34 @@ type Listing struct {
 	Notes *Notes
 }
 
-// choices parses a listing's selectors in a turn, and holds none while it asks for the labels.
+var errLongListing = rpc.Errorf(rpc.Invalid, "the listing needs more than its memory; give a lower limit")
+
+// list runs a listing of the choices of its selectors, which may be more than once. What it finds stays held until the request ends.
+func (e *Engine) list(ctx context.Context, l Listing, more []string, find func(context.Context, []choice, naming) error) error {
+	return e.reader.Afford(ctx, func(ctx context.Context) error {
+		choices, n, err := e.choices(ctx, l, more...)
+		if err != nil {
+			return err
+		}
+		return find(ctx, choices, n)
+	})
+}
+
+// holdItems grows a hold to what so many items of about this length take, with their spelling.
+func holdItems(hold *query.Hold, items, length int) error {
+	const overhead = 48
+	return hold.GrowTo(2*items*(length+overhead), errLongListing)
+}
+
 func (e *Engine) choices(ctx context.Context, l Listing, more ...string) (choices []choice, n naming, _ error) {
 	if len(l.Selectors) > MaxSelectors {
 		return nil, n, rpc.Errorf(rpc.Invalid, "match[] is given more than %d times", MaxSelectors)
 	}
-	if err := checkText(l.Selectors...); err != nil {
-		return nil, n, err
-	}
-	if err := e.turns.Take(ctx); err != nil {
+	if err := checkText(query.NewHold(ctx), l.Selectors...); err != nil {
 		return nil, n, err
 	}
 	sets, err := e.parser.ParseMetricSelectors(l.Selectors)
-	if e.turns.Give(ctx); err != nil {
+	if err != nil {
 		return nil, n, rpc.Errorf(rpc.Invalid, "match[]: %v", err)
 	}
 	if len(sets) == 0 {
@@ -67,13 +83,15 @@ func sortedSet(names []string, limit int) []string {
 
 // Fields returns the names of the chosen metrics, in order. It reads no data.
 func (e *Engine) Fields(ctx context.Context, l Listing) ([]string, error) {
-	choices, _, err := e.choices(ctx, l)
 	names := []string{}
-	for _, c := range choices {
-		for _, field := range c.fields {
-			names = append(names, e.reader.View().Settings.Fields[field])
+	err := e.list(ctx, l, nil, func(_ context.Context, choices []choice, _ naming) error {
+		for _, c := range choices {
+			for _, field := range c.fields {
+				names = append(names, e.reader.View().Settings.Fields[field])
+			}
 		}
-	}
+		return nil
+	})
 	return sortedSet(names, l.Limit), err
 }
 
@@ -92,38 +110,57 @@ func (e *Engine) IsMeter(name string) bool {
 // Values returns, in order, those that the chosen meters have for one of the cluster's labels at the end of the listing's range.
 func (e *Engine) Values(ctx context.Context, l Listing, name string) ([]string, error) {
 	values := []string{}
-	choices, n, err := e.choices(ctx, l, name)
-	if err != nil || !slices.Contains(n.labels, name) {
-		return values, err
-	}
-	err = e.eachPlace(ctx, l, choices, func(c choice, q plan.Plan, _ *int) error {
-		answer, err := e.reader.Run(ctx, q.Where(c.tests...).Grouped(plan.Group{By: []string{name}}, plan.Census{Since: q.From}))
-		if err != nil {
-			return err
+	err := e.list(ctx, l, []string{name}, func(ctx context.Context, choices []choice, n naming) error {
+		if !slices.Contains(n.labels, name) {
+			return nil
 		}
-		defer answer.Close()
-		defer l.notes().add(answer)
-		for first := len(values); len(values)-first <= l.Limit; {
-			rows, err := answer.Next()
-			if rows == nil {
-				return err
-			}
-			for _, value := range query.LabelValues(rows.Meter) {
-				if len(value) > 0 {
-					values = append(values, string(value))
-				}
-			}
-		}
-		values = sortedSet(values, l.Limit)
-		return answer.Losses()
+		hold := query.NewHold(ctx)
+		return eachPlace(l, choices, func(c choice, q plan.Plan, _ *int) (err error) {
+			values = sortedSet(values, l.Limit)
+			return e.eachValue(ctx, l, q.Where(c.tests...), name, func(value []byte) error {
+				values = append(values, string(value))
+				return holdItems(hold, len(values), len(value))
+			})
+		})
 	})
 	return sortedSet(values, l.Limit), err
+}
+
+// eachValue visits a label's first values among the meters of a plan, up to one more than the limit.
+func (e *Engine) eachValue(ctx context.Context, l Listing, q plan.Plan, name string, visit func([]byte) error) error {
+	answer, err := e.reader.Run(ctx, q.Grouped(plan.Group{By: []string{name}}, plan.Census{Since: q.From}))
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	defer l.notes().add(answer)
+	for found := 0; found <= l.Limit; {
+		rows, err := answer.Next()
+		if rows == nil {
+			return err
+		}
+		for _, value := range query.LabelValues(rows.Meter) {
+			if len(value) == 0 {
+				continue
+			}
+			if err := visit(value); err != nil {
+				return err
+			}
+			found++
+		}
+	}
+	return answer.Losses()
 }
 
 // Meters returns the ids of the chosen meters, in order.
 func (e *Engine) Meters(ctx context.Context, l Listing) ([]string, error) {
 	meters := []string{}
-	err := e.eachMeter(ctx, l, func(_ naming, meter, _ string, _ []int) { meters = append(meters, meter) })
+	err := e.eachMeter(ctx, l, func(_ naming, meter, _ string, _ []int) int {
+		if meters = append(meters, meter); len(meters) > 2*(l.Limit+1) {
+			meters = sortedSet(meters, l.Limit)
+		}
+		return len(meters)
+	})
 	return sortedSet(meters, l.Limit), err
 }
 
@@ -131,13 +168,14 @@ func (e *Engine) Meters(ctx context.Context, l Listing) ([]string, error) {
 func (e *Engine) Series(ctx context.Context, l Listing) ([]labels.Labels, error) {
 	series, names := []labels.Labels{}, e.reader.View().Settings.Fields
 	var builder labels.ScratchBuilder
-	err := e.eachMeter(ctx, l, func(n naming, meter, key string, fields []int) {
+	err := e.eachMeter(ctx, l, func(n naming, meter, key string, fields []int) int {
 		for _, field := range fields {
 			series = append(series, n.metric(&builder, names[field], meter, n.labels, []byte(key)))
 		}
 		if len(series) > 2*(l.Limit+1) {
 			series = firstSeries(series, l.Limit+1)
 		}
+		return len(series)
 	})
 	return firstSeries(series, l.Limit+1), err
 }
@@ -154,29 +192,25 @@ func firstSeries(series []labels.Labels, n int) []labels.Labels {
 }
 
 // eachMeter visits the first meters of each selector, up to one more than the limit. The key has the values of the named labels.
-func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(n naming, meter, key string, fields []int)) error {
-	choices, n, err := e.choices(ctx, l)
-	if err != nil {
-		return err
-	}
-	return e.eachPlace(ctx, l, choices, func(c choice, q plan.Plan, wanted *int) error {
-		q.ByMeter, q.By, q.Wanted = true, n.labels, *wanted
-		return e.scanMeters(ctx, q, c, l.notes(), func(meter, key string, fields []int) bool {
-			visit(n, meter, key, fields)
-			*wanted--
-			return *wanted > 0
+// visit returns how many items it has kept so far.
+func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(n naming, meter, key string, fields []int) int) error {
+	return e.list(ctx, l, nil, func(ctx context.Context, choices []choice, n naming) error {
+		hold := query.NewHold(ctx)
+		return eachPlace(l, choices, func(c choice, q plan.Plan, wanted *int) (refusal error) {
+			q.ByMeter, q.By, q.Wanted = true, n.labels, *wanted
+			err := e.scanMeters(ctx, q, c, l.notes(), func(meter, key string, fields []int) bool {
+				refusal = holdItems(hold, visit(n, meter, key, fields), len(meter)+len(key))
+				*wanted--
+				return *wanted > 0 && refusal == nil
+			})
+			return cmp.Or(refusal, err)
 		})
 	})
 }
 
-// eachPlace reads the places of each choice in a turn, for as long as more of its items are wanted. It goes on after a
-// *query.LostError, and returns that at the end.
-func (e *Engine) eachPlace(ctx context.Context, l Listing, choices []choice, read func(c choice, q plan.Plan, wanted *int) error) error {
-	give, err := e.takeTurns(ctx, e.reader.MayBeCold(l.From), false)
-	if err != nil {
-		return err
-	}
-	defer give()
+// eachPlace reads the places of each choice, for as long as more of its items are wanted. It goes on after a *query.LostError, and
+// returns that at the end.
+func eachPlace(l Listing, choices []choice, read func(c choice, q plan.Plan, wanted *int) error) (err error) {
 	var lost error
 	for _, c := range choices {
 		wanted := l.Limit + 1

@@ -132,9 +132,6 @@ func (l *loader) load(ctx context.Context) error {
 func isEmpty(s prom.Series) bool { return len(s.Floats) == 0 }
 
 func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
-	if !l.request.cold && l.reader.MayBeCold(place.From) {
-		return errCold
-	}
 	place.Parts = true
 	l.place = place
 	if err := l.open(ctx, plan.Plan{Scan: place}); err != nil {
@@ -162,8 +159,6 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 // points that are kept in the cold tier are more exact than its summaries.
 func (l *loader) open(ctx context.Context, q plan.Plan) (err error) {
 	pooled := l.pooled && l.choice.canPool() && (l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
-	// The stores' totals make most pooled reads short, however many meters they cover.
-	q.RefuseBulk = !pooled && !l.request.bulk
 	cells := plan.Group{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: !pooled}
 	l.zeros = zeroCells{pooled: pooled}
 	if l.need == needFigures && !l.settings.KeepRaw && l.cellsAreWholeBuckets() {
@@ -269,7 +264,7 @@ func (l *loader) beginVariant(meter string, key []byte) {
 			continue
 		}
 		l.series = append(l.series, series)
-		l.budget.addSeries(l.use)
+		l.budget.addSeries(l.use, series.Metric)
 		if l.statistic == plan.Sum {
 			l.counts = append(l.counts, series)
 		}

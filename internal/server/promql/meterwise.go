@@ -112,8 +112,8 @@ func isMeterwise(node parser.Node) bool {
 			return false
 		}
 		if strings.HasPrefix(node.Func.Name, "label_") {
-			// What is kept of a part's series is charged as if their labels had the usual size.
-			return textsOf(node.Args[1])[0] != MeterLabel && isMeterwise(node.Args[0]) && longestLabel(node) <= usualLabelBytes
+			// A kept series counts for as many samples as one whose labels have the usual size.
+			return textsOf(node.Args[1])[0] != MeterLabel && isMeterwise(node.Args[0]) && labelCost(node).labelBytes <= usualLabelBytes
 		}
 	case *parser.BinaryExpr:
 		if m := node.VectorMatching; m != nil && (m.On != slices.Contains(m.MatchingLabels, MeterLabel) || len(m.Include) > 0) {

@@ -37,8 +37,8 @@ type use struct {
 	inSubquery bool
 	// steps is how often the selector is evaluated, and workOfSample and workOfSeries what the engine spends on each.
 	steps, workOfSample, workOfSeries int64
-	// roomOfSeries is the room for samples that the engine may make because of each series.
-	roomOfSeries int64
+	// roomOfSeries is the room for samples that the engine may make because of each series, and bredOfSeries how many others it may make of each.
+	roomOfSeries, bredOfSeries int64
 }
 
 // outline holds what can be told of a query before it reads anything.
@@ -60,8 +60,8 @@ type scope struct {
 	spoiler    parser.Node
 	// workOfSeries is what the subqueries above spend on each series of the node.
 	workOfSeries int64
-	// offspring is the room that the operations above may take for the series that they make of each one.
-	offspring int64
+	// offspring is the room that the operations above may take for the series that they make of each one, and bred how many those are.
+	offspring, bred int64
 	// pool is the aggregation over all series that lies directly above, if any.
 	pool parser.ItemType
 	// stamped is set directly below timestamp().
@@ -75,7 +75,7 @@ func (s scope) overlap(window int64) int64 { return min(s.steps(), window/max(1,
 
 // breeding is the scope below an operation that may make a new series of each one at every step.
 func (s scope) breeding() scope {
-	s.offspring += s.steps() * min(s.steps(), roomySteps)
+	s.offspring, s.bred = s.offspring+s.steps()*min(s.steps(), roomySteps), s.bred+s.steps()
 	return s
 }
 
@@ -86,7 +86,7 @@ func (s scope) spoiltBy(node parser.Node) scope {
 
 // newOutline may change the statement to suit the series that the engine will get.
 func newOutline(statement *parser.EvalStmt, spoiler parser.Node) *outline {
-	p := &outline{uses: map[*labels.Matcher]*use{}, cost: staticCost{labelBytes: longestLabel(statement.Expr)}}
+	p := &outline{uses: map[*labels.Matcher]*use{}, cost: labelCost(statement.Expr)}
 	p.visit(statement.Expr, scope{span: statement.End.UnixMilli() - statement.Start.UnixMilli(), step: statement.Interval.Milliseconds(), spoiler: spoiler})
 	for _, node := range p.folded {
 		node.Op, node.Param = parser.MAX, nil // which leaves a single series as it is
@@ -121,7 +121,7 @@ func (p *outline) visit(expr parser.Expr, s scope) {
 func (p *outline) note(selector *parser.VectorSelector, s scope, u use) {
 	u.selector, u.spoiler, u.inSubquery = selector, s.spoiler, s.inSubquery
 	u.steps, u.workOfSeries = s.steps(), s.workOfSeries+s.steps()*stepWork
-	u.roomOfSeries = min(u.steps, roomySteps) + s.offspring
+	u.roomOfSeries, u.bredOfSeries = min(u.steps, roomySteps)+s.offspring, s.bred
 	p.uses[selector.LabelMatchers[0]] = &u
 }
 
@@ -213,7 +213,7 @@ func (p *outline) visitCall(node *parser.Call, s scope, pool parser.ItemType) {
 	}
 	if name := node.Func.Name; name == "vector" || name == "absent" || name == "absent_over_time" || len(node.Args) == 0 {
 		// These make a series out of nothing.
-		p.cost.room += s.offspring
+		p.cost.room, p.cost.bred = p.cost.room+s.offspring, p.cost.bred+s.bred
 	}
 	switch name := node.Func.Name; {
 	case ignoresValues[name]:

@@ -5,10 +5,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/veltra-grid/wattshed/internal/role/query"
 )
 
 // loadPart evaluates a part, and returns series from which its selector gets all that the rest of the query uses.
@@ -17,7 +20,7 @@ func (q *querier) loadPart(ctx context.Context, p part, u *use, g grid) (kept []
 	r.Expr, g.step, g.reach = p.text, max(1, g.step), 1
 	keep := func(s prom.Series) error {
 		kept = append(kept, prom.Series{Metric: s.Metric, Floats: withGaps(s.Floats, g)})
-		q.budget.addSeries(u)
+		q.budget.addSeries(u, s.Metric)
 		q.budget.samples += int64(len(kept[len(kept)-1].Floats))
 		return q.budget.checkMemory()
 	}
@@ -36,7 +39,8 @@ func (q *querier) loadPart(ctx context.Context, p part, u *use, g grid) (kept []
 		})
 		kept = whole.result()
 	case p.top != nil:
-		best := ranking{top: *p.top, grid: g, steps: u.steps, groups: map[string][][]ranked{}}
+		best := ranking{top: *p.top, grid: g, steps: u.steps, groups: map[string][][]ranked{}, hold: query.NewHold(ctx)}
+		defer best.hold.Release()
 		err = each(best.add)
 		for _, s := range best.result() {
 			err = cmp.Or(err, keep(s))
@@ -92,6 +96,9 @@ type ranking struct {
 	groups map[string][][]ranked
 	key    []byte
 	series int // so far
+	// hold has the bytes of the values that are kept.
+	hold  *query.Hold
+	bytes int
 }
 
 type ranked struct {
@@ -138,13 +145,17 @@ func (r *ranking) add(s prom.Series) error {
 		}
 		steps = make([][]ranked, r.steps)
 		r.groups[string(r.key)] = steps
+		r.bytes += len(r.key) + len(steps)*int(unsafe.Sizeof(steps))
 	}
+	kept := 0
 	for _, sample := range s.Floats {
 		best := &steps[(sample.T-r.grid.first)/r.grid.step]
+		had := cap(*best)
 		*best = r.offer(*best, ranked{sample.F, r.series, s.Metric})
+		kept += cap(*best) - had
 	}
-	r.series++
-	return nil
+	r.series, r.bytes = r.series+1, r.bytes+kept*(int(unsafe.Sizeof(ranked{}))+int(s.Metric.ByteSize()))
+	return r.hold.GrowTo(r.bytes, errTooMuchMemory)
 }
 
 // result returns the series that are among the best at some step, with those samples, in the order in which they came.

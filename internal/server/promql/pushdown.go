@@ -247,8 +247,7 @@ func (p *pushed) planOf(place plan.Scan, r Request) plan.Plan {
 			windows.Apart = append(windows.Apart, name)
 		}
 	}
-	read := plan.Plan{Scan: place, Terms: plan.Terms{RefuseBulk: !r.bulk}}
-	return read.Where(p.choice.tests...).Grouped(group, windows)
+	return plan.Plan{Scan: place}.Where(p.choice.tests...).Grouped(group, windows)
 }
 
 // each passes every series of the result to keep, during which alone its samples are valid.
@@ -307,7 +306,8 @@ func (p *pushed) eachOf(answer *query.Answer, n naming, notes *Notes, keep func(
 // evaluateWhole answers a query that is one pushed expression.
 func (e *Engine) evaluateWhole(ctx context.Context, r Request, whole *pushed, use func(parser.Value, Notes)) error {
 	var notes Notes
-	var spent budget
+	spent := budget{hold: query.NewHold(ctx)}
+	defer spent.hold.Release()
 	vector, matrix := prom.Vector{}, prom.Matrix{}
 	err := whole.each(ctx, e.reader, r, &notes, func(s prom.Series) error {
 		if r.Step == 0 {
@@ -315,9 +315,10 @@ func (e *Engine) evaluateWhole(ctx context.Context, r Request, whole *pushed, us
 		} else {
 			matrix = append(matrix, prom.Series{Metric: s.Metric, Floats: slices.Clone(s.Floats)})
 		}
-		spent.samples += seriesSamples + int64(len(s.Floats))
+		spent.samples, spent.labelled = spent.samples+seriesSamples+int64(len(s.Floats)), spent.labelled+int64(s.Metric.ByteSize())
 		return spent.checkMemory()
 	})
+	defer spent.hold.Busy()()
 	switch {
 	case err != nil:
 		return err

@@ -78,6 +78,9 @@ type querier struct {
 	sumsMeans bool
 	budget    budget
 	err       error
+	// selected counts the selectors that have been loaded. giveTurn is set while it has a turn, and rest once it has begun to compute.
+	selected       int
+	giveTurn, rest func()
 
 	notes         Notes
 	warnedOfMeans bool
@@ -88,6 +91,9 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	var set storage.SeriesSet
 	if q.err == nil {
 		set, q.err = q.load(ctx, hints, matchers)
+	}
+	if q.selected++; q.err == nil && q.selected == len(q.uses) && q.batch == nil {
+		q.err = q.awaitTurn(ctx)
 	}
 	if q.err != nil {
 		return storage.ErrSeriesSet(q.err)

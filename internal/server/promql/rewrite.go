@@ -40,7 +40,7 @@ type summaryParser struct {
 
 // ParseExpr implements parser.Parser.
 func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
-	if err := checkText(input); err != nil {
+	if err := checkText(nil, input); err != nil {
 		return nil, err
 	}
 	expr, err := p.Parser.ParseExpr(input)

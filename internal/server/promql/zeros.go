@@ -92,7 +92,7 @@ func (l *loader) settleZeros(ctx context.Context, place point.Selector) error {
 		last := len(l.series) - 1
 		metric := labels.NewBuilder(l.series[last].Metric).Set(zerosLabel, strconv.Itoa(i)).Labels()
 		l.series = slices.Insert(l.series, last, prom.Series{Metric: metric, Floats: samples})
-		l.budget.addSeries(l.use)
+		l.budget.addSeries(l.use, metric)
 		l.budget.samples += int64(len(samples))
 	}
 	return l.budget.checkMemory()

@@ -33,8 +33,6 @@ type Scan = point.Selector
 type Terms struct {
 	// Timeout bounds the whole answer. Zero stands for the reader's default.
 	Timeout time.Duration
-	// RefuseBulk makes a read that is likely to run for long fail before it begins.
-	RefuseBulk bool
 	// Memory is about how much the caller will reserve, so that a large read is admitted only if that is free too.
 	Memory int
 	// Wanted, if set, is about how many rows the caller will read, so that stores send little more.
