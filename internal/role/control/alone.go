@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -43,6 +44,36 @@ func (s *Service) hearUnknownMember() error {
 		return nil
 	}
 	return s.agent.Pull(addr, gatherTimeout)
+}
+
+var errOutgrown = rpc.Errorf(rpc.Unavailable, "the cold store shows that control has gained members since this one's disk was copied; "+
+	"start those and name them in --control, or run `wattshed recover --control` if they are lost")
+
+// findsGrowth reports whether the leader is all of control by its log, but not by the record of orders. It then commits only the doubt,
+// so that the nodes which follow it say so. A record that cannot be read shows nothing, since control has to run without the cold store.
+func (l *leader) findsGrowth() bool {
+	view, watch := l.view(), &l.rollbackWatch
+	if !view.RecordsOrders() || len(view.Groups[cluster.ControlGroup].Members) != 1 {
+		return false
+	}
+	l.mu.Lock()
+	grown, due := watch.grown, l.rt.Elapsed() >= watch.growthDue
+	l.mu.Unlock()
+	if due {
+		if entries, _, err := l.readRecord(view, false); err == nil {
+			grown = slices.ContainsFunc(lackedOf(view, entries, false), func(o cluster.Order) bool { return o.Grown })
+		}
+		l.mu.Lock()
+		watch.grown, watch.growthDue = grown, l.rt.Elapsed()+lookPause
+		l.mu.Unlock()
+	}
+	if grown && !view.Record.Foreign {
+		d := &draft{view.Since(view.Position()), view}
+		d.revise()
+		d.Record.Foreign = true
+		_ = l.commit(d.Update) // The next pulse repeats it.
+	}
+	return grown
 }
 
 // storesVouch reports whether other stores are in service, and all of them have given their views. They would have heard of new members.

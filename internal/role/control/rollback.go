@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -28,6 +29,9 @@ const (
 // rollbackWatch watches the reports for views that the log lacks. It is guarded by the leader's mu.
 type rollbackWatch struct {
 	assurance assurance
+	// grown is set if the record shows that a lone control has had more members since. growthDue is when to look for that again.
+	grown     bool
+	growthDue time.Duration
 	newer     map[string]*cluster.Report  // by node
 	forked    map[string]cluster.Position // the nodes whose views cannot be joined with the log's
 }
@@ -105,10 +109,15 @@ func (l *leader) mayIssue() error {
 	if newer := l.newerViews(); len(newer) > 0 {
 		return rpc.Errorf(rpc.Unavailable, "control waits for the newer view that %s holds", newer[0].Name)
 	}
-	if l.assurance() != assured {
-		return errUnassured
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.rollbackWatch.assurance == assured:
+		return nil
+	case l.rollbackWatch.grown:
+		return errOutgrown
 	}
-	return nil
+	return errUnassured
 }
 
 // quorumOf returns the stores outside control that have not reported, and whether control may go on
@@ -166,6 +175,9 @@ func (l *leader) pulse() error {
 	}
 	if newer := l.newerViews(); len(newer) > 0 {
 		return l.catchUp(newer)
+	}
+	if l.assurance() == timing && l.findsGrowth() {
+		return errOutgrown
 	}
 	before := l.view().Clock
 	err := l.editUnchecked(func(*draft) error { return nil })

@@ -38,6 +38,9 @@ var forgettingBugs = []bug{
 	{"a missing volume makes points too old", directed(trialFolder, "TestFoldedSchemesThatControlLacksRefuseNoImportForGood"), []edit{
 		{"role/importer/layout.go", "if l.partial {", "if false {"},
 	}},
+	{"a lone control leads though it has grown", directed(trialFolder, "TestALoneControlThatIsPutBackWithItsFlagLearnsFromTheColdStoreThatItHasGrown"), []edit{
+		{"role/control/rollback.go", "l.assurance() == timing && l.findsGrowth()", "false"},
+	}},
 	{"sweep the files of a missing table", directed("storage/cold", "TestTheSweepKeepsWhatMayLeadToAMissingTable"), []edit{
 		{"storage/cold/sweep.go", "if v.seeksTable && ", "if false && "},
 	}},

@@ -244,5 +244,13 @@ func TestALoneControlThatIsPutBackWithItsFlagLearnsFromTheColdStoreThatItHasGrow
 		if !t.readsAreFlagged(first, at) {
 			t.Fail(errors.New("the old disk answers as if it were the whole cluster"))
 		}
+		t.requireProblem("control_waits", "`wattshed recover --control`")
+		horizon := first.node.Agent.View().Clock.Horizon
+		if t.Sleep(30 * time.Second); first.node.Agent.View().Clock.Horizon != horizon || t.move(first, "kept") == nil {
+			t.Fail(errors.New("the old disk runs a second control"))
+		}
+		t.lose(added...)
+		t.check("the recovery", t.askRecovery(first, cluster.ControlGroup))
+		t.await("a write", recoveryLimit, t.writeEverywhere)
 	}, func(s *cluster.Settings) { s.Replicas = 1 })
 }
