@@ -88,6 +88,8 @@ func (t *trial) startEditing(c *editedCluster) {
 		e.calls = append(e.calls, editors.ByLabel, editors.Own, editors.OwnCorrections)
 		repeat(10*time.Second, func() { clients.Relabel(t.Random) })
 		repeat(10*time.Second, (&exchanger{editedCluster: c, meters: meters}).step)
+	} else if s.ColdURL != "" { // The bucket shows an import of a table, whatever becomes of the disks.
+		repeat(2*time.Second, (&exchanger{editedCluster: c, meters: meters}).step)
 	}
 }
 
