@@ -30,7 +30,7 @@ var forgettingBugs = []bug{
 		{"role/control/unchecked.go", "!report.Unchecked &&", "false &&"},
 	}},
 	{"shelve no volume of an old view", directed(trialFolder, "TestFoldedSchemesComeBackFromTheViewOnAnOldDisk"), []edit{
-		{"role/control/machine.go", "m.shelveUpTo(view.Timeline, next.Timeline.Past()); err != nil", "error(nil); err != nil"},
+		{"role/control/machine.go", "m.shelveUpTo(view.Timeline, next.Timeline.Past())", "m.shelveUpTo(view.Timeline, map[bool]*cluster.View{true: next, false: view}[next.Incarnation == view.Incarnation].Timeline.Past())"},
 	}},
 	{"fetch no volume", directed(trialFolder, "TestFoldedSchemesComeBackFromTheColdStore"), []edit{
 		{"role/control/archive_mending.go", "m.shelve(lacked...)", "_ = lacked"},

@@ -61,13 +61,12 @@ func (f *forgetting) throughout(while time.Duration, check func()) {
 	}
 }
 
-func (f *forgetting) importAt(at int64) {
+func (f *forgetting) importAt(id importer.PieceID, at int64) {
 	var lines []byte
 	for _, meter := range f.meters {
 		lines = fmt.Appendf(lines, "_,meter=%s load=1 %d\n", meter, at)
 	}
-	edit := f.beginEdit(f.router, cluster.EditImport, fmt.Sprint(at))
-	if refused := f.importPiece(f.router, importer.PieceID{Edit: edit}, lines); refused > 0 {
+	if refused := f.importPiece(f.router, id, lines); refused > 0 {
 		f.Fail(fmt.Errorf("%d points are refused", refused))
 	}
 }
@@ -95,16 +94,19 @@ func (f *forgetting) requireNoSilentLack(at int64) (answered int) {
 // forgetImport has the old disks forget an import of history, while the third store is cut off and runs on. It returns its time.
 func (f *forgetting) forgetImport(thirdHasIt bool, meanwhile func()) (at int64, mend func()) {
 	at = point.AlignDown(f.daysAgo(30), int64(24*time.Hour))
-	f.importAt(f.daysAgo(100))
+	// The import begins before the disks are copied. Control would otherwise lack its order, and doubt every read for that.
+	edit := f.beginEdit(f.router, cluster.EditImport, "a")
+	f.importAt(importer.PieceID{Edit: edit}, f.daysAgo(100))
+	second := importer.PieceID{Edit: edit, Piece: 1}
 	f.Sleep(2 * witnessTime)
 	if f.copyOld(); thirdHasIt {
-		f.importAt(at)
+		f.importAt(second, at)
 		f.Sleep(time.Second)
 	}
 	mend = f.isolate([]*host{f.third})
 	if !thirdHasIt {
 		f.Sleep(2 * witnessTime)
-		f.importAt(at)
+		f.importAt(second, at)
 	}
 	meanwhile()
 	f.putOldBack()
@@ -214,11 +216,12 @@ func (f *forgetting) forgetTables(meanwhile func()) (mend func()) {
 // The bucket alone would take a quarter of an hour here, since it waits for a rival to show itself.
 func TestForgottenTablesComeBackWithTheThirdDisk(test *testing.T) {
 	playForgetting(test, func(f *forgetting) {
+		earlier := point.Selector{To: f.Now()}
 		mend := f.forgetTables(func() {})
 		if f.listTables() == nil {
 			test.Error("the tables were not forgotten")
 		}
-		f.check("a read of points", f.readAll())
+		f.check("a read of points", f.ask(f.router, func() error { return f.read(f.router, earlier, false) }))
 		mend()
 		f.await("the later tables", time.Minute, func() error { return f.listTables() })
 	})

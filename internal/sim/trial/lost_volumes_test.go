@@ -42,7 +42,9 @@ func (f *folding) fold(volumes timeline.Version) (folded timeline.Volume) {
 	f.moveUntil(func(line *timeline.Timeline) bool { return line.Past().Version >= volumes*timeline.FoldStep })
 	f.Sleep(5 * time.Second)
 	folded, err := f.folded()
-	f.check("control", err)
+	if err != nil || len(folded.Schemes) != int(volumes)*timeline.FoldStep {
+		f.Fail(errors.Join(err, fmt.Errorf("%d folded schemes are listed", len(folded.Schemes))))
+	}
 	return folded
 }
 
