@@ -153,6 +153,8 @@ func (g *agingGroup) Alone() bool                  { return false }
 func (g *agingGroup) Portrait() *cluster.Portrait { return nil }
 func (g *agingGroup) OwnDoubts() doubt.Record     { return doubt.Record{} }
 
+func (g *agingGroup) SeamSince(*cluster.Ancestry) uint64 { return 0 }
+
 func (g *agingGroup) SealedSnapshot() (objstore.Snapshot, error) {
 	return g.engine.SealedSnapshot(), nil
 }
