@@ -93,6 +93,7 @@ func lastOfSecond(t time.Time) int64 {
 func (f *restoreFlags) restore(cmd *cobra.Command, conn *connection, source *backup.Archive, plan *backup.Plan) error {
 	end := time.Now().Add(f.timeout)
 	f.dropFilledRetentions(cmd)
+	f.dropUnaskedColdStore(cmd, plan)
 	request, err := f.request(plan, cmd.OutOrStdout())
 	if err != nil {
 		return err
@@ -159,6 +160,19 @@ func (f *restoreFlags) dropFilledRetentions(cmd *cobra.Command) {
 	}
 	drop("hot-retention", &f.hot)
 	drop("cold-retention", &f.cold)
+}
+
+// dropUnaskedColdStore keeps a source with no cold store as it is, since adding one switches the retentions on. Only the command line
+// can add one, and it must also name the hot retention if points would lose their resolution at once.
+func (f *restoreFlags) dropUnaskedColdStore(cmd *cobra.Command, plan *backup.Plan) {
+	source := &plan.Portrait.Settings
+	losesNone := plan.OldestHot >= time.Now().Add(-source.HotRetention).UnixNano()
+	if source.ColdURL != "" || f.coldURL == "" || onCommandLine(cmd.Flag("cold-url")) && (f.hot != 0 || losesNone) {
+		return
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "The source had no cold store, and kept every point at full resolution, so the new cluster does too. To add one, run\n"+
+		"  wattshed settings --cold-url %s\n", f.coldURL)
+	f.coldURL = ""
 }
 
 // awaitSilence makes sure that the source is not the bucket of a cluster that still runs.
