@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // Portrait is what a bucket keeps of a view: enough to form another cluster that reads the same files.
@@ -170,6 +171,23 @@ type Restore struct {
 	Time int64 `json:"time,omitempty"`
 	// Format is the newest that the command knows. All of the source passes through it, and it drops what a later format has added.
 	Format Format `json:"format,omitempty"`
+}
+
+// CheckPrograms returns an error unless the command and all the nodes know the newest format, which may be the source's.
+func (r *Restore) CheckPrograms(view *View) error {
+	if r.Format < NewestFormat {
+		return rpc.Errorf(rpc.Conflict, "the command is of an earlier release, which would not restore all; upgrade it")
+	}
+	var older []string
+	for _, n := range view.Nodes {
+		if n.Format < r.Format && !n.Retiring {
+			older = append(older, n.Name)
+		}
+	}
+	if len(older) > 0 {
+		return rpc.Errorf(rpc.Conflict, "an earlier release than the command's may not read all of the source, so upgrade %s, and run the command again", Named("node", older))
+	}
+	return nil
 }
 
 // Piece continues a timeline.

@@ -90,7 +90,14 @@ func (a Admin) Begin(req cluster.InitRequest) error { return order(a, rpc.KindBe
 
 // Init takes the next steps of forming the cluster. While it returns rpc.Unavailable, which says what the
 // cluster waits for, call it again.
-func (a Admin) Init(req cluster.InitRequest) error { return order(a, rpc.KindInit, req) }
+func (a Admin) Init(req cluster.InitRequest) error {
+	if req.Restore != nil { // Control's leader may be too old to check that.
+		if err := req.Restore.CheckPrograms(a.agent.View()); err != nil {
+			return err
+		}
+	}
+	return order(a, rpc.KindInit, req)
+}
 
 // Change makes one scheme of an operator's changes.
 func (a Admin) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) {

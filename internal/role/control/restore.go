@@ -26,8 +26,11 @@ func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 		if restore.Portrait == nil || restore.Portrait.Groups < 2 || restore.Portrait.Groups > maxRestoredGroups {
 			return rpc.Errorf(rpc.Invalid, "the request to restore lacks the groups of its source")
 		}
-		if restore.Format < cluster.NewestFormat {
-			return rpc.Errorf(rpc.Conflict, "the command is of an earlier release, which would not restore all; upgrade it")
+		if err := restore.CheckPrograms(view); err != nil {
+			return err
+		}
+		if view.Format < restore.Format { // From then on, no node of an earlier release can join.
+			return waitingFor("the cluster's format to rise")
 		}
 		origins, groups = restore.Origins, restore.Portrait.Groups
 	}
