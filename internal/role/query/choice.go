@@ -40,7 +40,9 @@ func (r *Reader) newSurvey(ctx context.Context, q *plan.Plan, p program, deadlin
 	case q.Throughout:
 		s.moment = throughout
 	}
-	s.at = min(cmp.Or(s.labelsBefore, q.To)-1, r.nowOf(ctx))
+	if s.at = min(cmp.Or(s.labelsBefore, q.To)-1, r.nowOf(ctx)); s.report == reportOfEnergy {
+		s.at = s.terms.Due
+	}
 	namesLabels := q.TestsLabels() || len(p.group.By) > 0
 	census, _ := q.Reduce.(plan.Census)
 	usesFacts := (s.report == reportOfEnergy || census.Overdue) && view.Settings.ColdURL != ""

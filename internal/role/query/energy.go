@@ -17,6 +17,9 @@ import (
 // The default and the limit of a plan.Energy's Hold.
 const DefaultHold, MaxHold = 15 * time.Minute, 366 * 24 * time.Hour
 
+// arrivalTime is for how long energy takes a meter's next reading to be on its way, and does not warn that it lacks that.
+const arrivalTime = time.Hour
+
 var (
 	errOlderFormat = rpc.Errorf(rpc.Unavailable, "a list of breaks, and a hold under a cold bucket, need cluster format 5; ask again once every node is upgraded")
 	errManyBreaks  = rpc.Errorf(rpc.Invalid, "a meter has more breaks than fit in a query's memory; choose a shorter range, or correct its kind or its rate")
@@ -29,6 +32,10 @@ func errShortHold(bucket int64) error {
 // uncoveredWarning is for an answer that leaves out time between two readings.
 const uncoveredWarning = "some readings of a meter lie further apart than its hold, so the rows leave out time between them; " +
 	"give a longer hold, or declare the meter's _interval"
+
+const missingWarning = "a meter lacks readings for a part of the range, so the rows leave that time out; `meters` shows how much"
+
+const unsureWarning = "summaries of some cold time do not show each step, so the list may lack breaks; the energy of that time is estimated"
 
 // outskirtsWarning tells a mark that may pass from that of a break.
 const outskirtsWarning = "some readings around the range could not be read or searched, so the answer is estimated though it may have no break; " +
@@ -82,7 +89,7 @@ func (r *Reader) energySurvey(q *plan.Plan, field int, hold time.Duration) (*sur
 }
 
 func (r *Reader) openEnergy(ctx context.Context, q plan.Plan, field int, grouping plan.Group, s *survey) (*Answer, error) {
-	q.Skip = plan.Only(field)
+	q.Skip, s.terms.Due = plan.Only(field), r.nowOf(ctx)-int64(arrivalTime)
 	if s.terms.Kind.Quantity.IsTotal() {
 		s.margins = r.marginsOf(q, s)
 		if len(q.Meters) > 0 && len(q.Tests)+len(grouping.By) == 0 {
@@ -91,7 +98,11 @@ func (r *Reader) openEnergy(ctx context.Context, q plan.Plan, field int, groupin
 			r.nameSilentMeters(ctx, q, s)
 		}
 	}
-	return r.open(ctx, q, program{op: opSumByMeter, group: grouping, survey: s})
+	a, err := r.open(ctx, q, program{op: opSumByMeter, group: grouping, survey: s})
+	if err == nil {
+		a.Aside(a.warnOfAbsentMeters)
+	}
+	return a, err
 }
 
 // CutsSteps reports whether a range has only a part of its first or last step, whose mean load is then lower in proportion.
@@ -223,8 +234,14 @@ func (b *energyBooks) lastRows() (cursor, error) {
 
 // warn gives the answer its warnings as soon as they are known to be due.
 func (b *energyBooks) warn() {
-	if b.unplaced.Breaks > 0 || b.unplaced.Covered != (energy.Amount{}) {
+	if b.unplaced.Covered != (energy.Amount{}) {
 		b.answer.Warn(uncoveredWarning)
+	}
+	if b.unplaced.Breaks > 0 {
+		b.answer.Warn(missingWarning)
+	}
+	if b.unplaced.Estimated && b.survey.terms.OnlyBreaks {
+		b.answer.Warn(unsureWarning)
 	}
 	switch {
 	case !b.answer.Figures.LacksOutskirts:

@@ -107,17 +107,17 @@ func TestTheManualsCasesOfEnergy(t *testing.T) {
 		days       int64
 		want       energyRow
 	}{
-		{"a", "register", readingsOf(tenToTen, fiveMinutes, 215.6, 215.7, 215.6, 215.8), energy.Facts{}, 1, energyRow{0.2, 0.2, 0, 1, 0.2, true, false}},
-		{"b", "register", exchanged, energy.Facts{}, 1, energyRow{7, 7, 0, 1, 7, true, false}},
-		{"b, declared", "register", exchanged, exchange(tenToTen+430*second, 8005, 118), 1, energyRow{value: 10, imported: 10}},
-		{"b, declared wrongly", "register", exchanged, exchange(tenToTen+430*second, 9005, 118), 1, energyRow{7, 7, 0, 1, 7, true, false}},
+		{"a", "register", readingsOf(tenToTen, fiveMinutes, 215.6, 215.7, 215.6, 215.8), energy.Facts{}, 1, energyRow{0.2, 0.2, 0, 1, 0.2, true, true}},
+		{"b", "register", exchanged, energy.Facts{}, 1, energyRow{7, 7, 0, 1, 7, true, true}},
+		{"b, declared", "register", exchanged, exchange(tenToTen+430*second, 8005, 118), 1, energyRow{value: 10, imported: 10, warned: true}},
+		{"b, declared wrongly", "register", exchanged, exchange(tenToTen+430*second, 9005, 118), 1, energyRow{7, 7, 0, 1, 7, true, true}},
 		{"c", "register", daily, energy.Facts{}, 3, energyRow{value: 336, imported: 336}},
 		{"c, declared", "register", daily, exchange(longBegin+36*oneHour, 118, 418), 3, energyRow{value: 36, imported: 36}},
 		{"d", "register", hourly, energy.Facts{}, 1, energyRow{value: 48, imported: 48}},
-		{"e", "register", depot, energy.Facts{}, 1, energyRow{breaks: 95, estimated: true}},
+		{"e", "register", depot, energy.Facts{}, 1, energyRow{breaks: 96, estimated: true}},
 		{"e, declared", "register", depot, energy.Facts{Rates: []energy.Dated[float64]{{Value: 200}}}, 1, energyRow{value: 3600, imported: 3600}},
-		{"f", "net", readingsOf(tenToTen, fiveMinutes, 0.9, 0.3, 0.8), energy.Facts{}, 1, energyRow{value: -0.1, imported: 0.5, exported: 0.6}},
-		{"g", "counter", readingsOf(tenToTen, fiveMinutes, 0, 3, 7, 0, 2, 1, 4), energy.Facts{}, 1, energyRow{value: 13, imported: 13}},
+		{"f", "net", readingsOf(tenToTen, fiveMinutes, 0.9, 0.3, 0.8), energy.Facts{}, 1, energyRow{value: -0.1, imported: 0.5, exported: 0.6, warned: true}},
+		{"g", "counter", readingsOf(tenToTen, fiveMinutes, 0, 3, 7, 0, 2, 1, 4), energy.Facts{}, 1, energyRow{value: 13, imported: 13, warned: true}},
 		{"h", "energy_end", readingsOf(longBegin, oneDay, 7, 0.5), energy.Facts{}, 1, energyRow{value: 0.5, imported: 0.5}},
 		{"h, at the start", "energy", readingsOf(longBegin, oneDay, 7, 0.5), energy.Facts{}, 1, energyRow{value: 7, imported: 7}},
 		{"i", "power", halfHourly, energy.Facts{}, 1, energyRow{value: 24, imported: 24, warned: true}},
@@ -125,6 +125,7 @@ func TestTheManualsCasesOfEnergy(t *testing.T) {
 	} {
 		for _, coldBelow := range []int64{longBegin - oneDay, tenToTen + 2*fiveMinutes, longEnd} {
 			cluster := energyCluster(kindOf(t, c.kind), alternating(t), c.points)
+			cluster.Current.Clock.Horizon = longEnd
 			coolBelow(cluster, coldBelow)
 			declare(cluster, c.facts)
 			var q querytest.EnergyQuery
@@ -472,7 +473,7 @@ func checkAgainstOracle(t *testing.T, c *querytest.Cluster, q querytest.EnergyQu
 	settings, reader := &c.Current.Settings, query.NewReader(querytest.Unhurried{}, c)
 	want := querytest.EnergyOracle{
 		Kind: settings.FieldKinds[settings.Fields[0]], From: q.From, To: q.To, Hold: int64(q.Hold), Facts: map[string]energy.Facts{"d": facts},
-		Grain: fiveMinutes, ColdBelow: coldBelow,
+		Grain: fiveMinutes, ColdBelow: coldBelow, Due: c.Current.Clock.Time - oneHour,
 		RowOf: func(_ string, at int64) (querytest.EnergyRow, bool) {
 			return querytest.EnergyRow{Time: at - at%int64(q.Step)}, true
 		},

@@ -92,17 +92,21 @@ func (s *survey) reach() (before, after int64) {
 		return 0, 0
 	case q.IsTotal():
 		return hold, hold
-	case q == point.Power || q == point.Energy:
+	case q == point.Power:
 		return longest, 0
+	case q == point.PowerEnd:
+		return 0, longest
+	case q == point.Energy: // How long an interval lasts depends on whether its neighbour is missing.
+		return longest, int64(s.facts.dated.LongestInterval * 3 / 2)
 	}
-	return 0, longest
+	return int64(s.facts.dated.LongestInterval * 3 / 2), longest
 }
 
 // lacks reports for each side whether a meter needs readings from beyond the time that has been read. Unless it is a total, those
 // could only show a gap, and one is enough for the answer's warning.
 func (l *ledger) lacks(n energy.Integrator, rest *energy.Remainder, read point.Span) [2]bool {
 	s := l.roll.survey
-	if !s.terms.Kind.Quantity.IsTotal() && (s.older || l.unplaced.Breaks > 0) {
+	if !s.terms.Kind.Quantity.IsTotal() && (s.older || l.unplaced != energy.Sum{}) {
 		return [2]bool{}
 	}
 	earlier, later := n.Lacks(rest, s.span, read)

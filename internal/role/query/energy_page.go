@@ -181,10 +181,10 @@ func (e *energyPage) addSummaries(rows *Rows) error {
 	return nil
 }
 
-// mayHideGap reports whether two readings of a power within a row may lie further apart than the hold.
+// mayHideGap reports whether two readings of a power or of intervals within a row may lie further apart than the hold.
 func (e *energyPage) mayHideGap(row *energy.Row) bool {
 	terms := &e.req.survey.terms
-	return int64(terms.Hold) < e.bucket && terms.Kind.Quantity.IsPower() && row.Hides() && row.Flow.Last().Time-row.Flow.Ends[0].Time > int64(terms.Hold)
+	return int64(terms.Hold) < e.bucket && !terms.Kind.Quantity.IsTotal() && row.Hides() && row.Flow.Last().Time-row.Flow.Ends[0].Time > int64(terms.Hold)
 }
 
 // staysThrough reports whether the meter is known to have been in this group from its last reading through a time.
@@ -228,10 +228,8 @@ func (e *energyPage) finish(rest *energy.Remainder) {
 	case rest.IsEmpty():
 		return
 	case e.shared || e.ledger.lacks(e.integrator, rest, s.read) != [2]bool{}:
-	case !s.terms.OnlyBreaks:
+	case !s.terms.OnlyBreaks || !rest.HasBreak():
 		e.integrator.Finish(rest)
-		return
-	case !rest.HasBreak():
 		return
 	}
 	e.integrator.Compact(rest)

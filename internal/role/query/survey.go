@@ -48,7 +48,7 @@ type choice struct {
 	// own are the tests of a limited reader's own time. Those above include them.
 	own    []textTest
 	moment moment
-	// at is the end of the range, or the present if that is earlier.
+	// at is the end of the range, or the present if that is earlier. In a report of energy it is the Due of its terms.
 	at int64
 }
 
@@ -272,6 +272,7 @@ func (p *parser) survey() *survey {
 	if s.terms.First, s.older = s.terms.Kind, len(p.Rest) == 0; !s.older {
 		s.facts = p.factSources()
 		s.terms.First, _ = point.ParseFieldKind(string(p.text()))
+		s.terms.Due = s.at
 		s.terms.OwnHolds, s.terms.OnlyBreaks, s.read = p.Int() != 0, p.Int() != 0, point.Span{From: p.Int(), To: p.Int()}
 	}
 	if len(p.Rest) > 0 {

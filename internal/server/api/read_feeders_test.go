@@ -104,7 +104,7 @@ func TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves(t *testing.T) {
 		{"two false zeros", "register", series("a", monday, quarter, 20, 20.1, 0, 0, 20.4, 20.5), "energy?", 1, []string{`"value":0.5,`, `"estimated":true,"breaks":1,"estimated_part":0.5}`}},
 		{"false zeros over buckets", "register", series("a", monday, time.Minute, slices.Concat([]float64{2, 2.1}, steady(0, 16), []float64{2.4, 2.5})...), "energy?", 1, []string{`"value":0.5,`, `"estimated":true,"breaks":1,"estimated_part":0.5}`}},
 		{"small resets", "register", series("a", monday, time.Minute, 0.3, 0.6, 0, 0.1, 0.7, 0, 0, 0.4), "energy?", 1, []string{`"value":1.4,`, `"estimated":true,"breaks":2,"estimated_part":1.4}`}},
-		{"a false zero at the start", "register", series("a", monday.Add(-day), day, 1500, 0, 1520, 1530), "energy?", 1, []string{`"value":20,`, `"estimated":true,"breaks":1,"estimated_part":20}`, `"unplaced":0,`}},
+		{"a false zero at the start", "register", series("a", monday.Add(-day), day, 1500, 0, 1520, 1530), "energy?", 1, []string{`"value":20,`, `"estimated":true,"breaks":0,"estimated_part":20}`, `"unplaced":0,`}},
 		{"gaps over both ends", "register", series("a", monday.Add(-38*day), 40*day, 100, 140, 180), "energy?", 0, []string{`"unplaced":7,`}},
 		{"long decimals", "register", series("a", monday, time.Minute, 1e6, 1e6+0x1p-20, 1e6+0.25, 1e6+0.25+0x1p-20, 1e6+0.5, 1e6+0.5+0x1p-20, 1e6+0.75), "energy?", 1, []string{`"value":0.75,`}},
 		{"a step back", "register", series("a", monday, five, 215.6, 215.7, 215.6, 215.8), "energy?", 1, []string{`"value":0.2,`, `"estimated":true,"breaks":1,"estimated_part":0.2}`}},

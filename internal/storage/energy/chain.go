@@ -1,7 +1,6 @@
 package energy
 
 import (
-	"cmp"
 	"math"
 	"sort"
 	"unsafe"
@@ -25,7 +24,7 @@ type Link struct {
 	// StillSince is a time from which the total is known to have had this value.
 	StillSince int64
 	Verdict    Verdict
-	// Guessed is set if summaries cannot give the steps or the reading. Booked is set if the Link has been counted.
+	// Guessed is set if summaries cannot give the steps or, for a single step, the reading. Booked is set if the Link has been counted.
 	Guessed, Booked bool
 
 	doubted bool
@@ -48,6 +47,10 @@ const (
 	Broken
 	Verdicts
 )
+
+// isSure reports whether the readings show the verdict of a Link. A break that they do not show marks as any other, but is neither
+// counted nor listed.
+func isSure(before, l *Link) bool { return !l.Guessed && (!before.Guessed || before.Steps > 1) }
 
 // follow carries the time for which the total has stood still over from the Link before. It does so across an exchange that adds nothing.
 func (l *Link) follow(before *Link) {
@@ -204,7 +207,7 @@ func (n *chain) hidden(row *Row) Link {
 		l.Largest = min(l.Largest, flow.Largest.Float())
 	}
 
-	// Which of the steps an exchange covers is not known. It rose by no more than the largest.
+	// Which of the steps an exchange covers is not known. It moved by no more than the largest, or than all of them did.
 	var offset Amount
 	exchanges := n.facts.exchangesIn(from.Time, to.Time)
 	for _, e := range exchanges {
@@ -212,7 +215,9 @@ func (n *chain) hidden(row *Row) Link {
 	}
 	if len(exchanges) > 0 && l.Verdict == Sound {
 		size, largest, mayFall := offset.Float(), l.Largest, n.Kind.Quantity == point.Net
-		mayBreak := (size > 0 || mayFall) && math.Abs(size)+largest > n.limit(rate, flow.ShortestGap)
+		up, down := size+min(largest, l.Gain.Float()), size-min(largest, -l.Loss.Float())
+		mayBreak := (size > 0 || mayFall) && max(up, -down) > n.limit(rate, flow.ShortestGap)
+		mustBreak := max(down, -up) > n.limit(rate, to.Time-from.Time-(l.Steps-1)*flow.ShortestGap)
 		// How much of a net total's offset is import depends on its step.
 		mayTurn := mayFall && size != 0 && largest > 0
 		l.Guessed, l.Largest = l.Guessed || mayTurn, largest+math.Abs(size)
@@ -223,7 +228,7 @@ func (n *chain) hidden(row *Row) Link {
 		}
 		mustFall := !mayFall && (l.Gain.isNegative() || size < -largest)
 		if mustFall || mayBreak {
-			l.Verdict = Broken
+			l.Verdict, l.Guessed = Broken, !mustFall && !mustBreak
 		}
 	}
 	if l.Verdict == Broken {
@@ -269,9 +274,9 @@ func (n *chain) judgeHidden(row *Row, l *Link, rate float64, length int64) (_ Ve
 func (n *chain) Guess(f *point.FieldSummaries, from int, stored []int64) {
 	row, bucket := n.bucketOf(f, from, stored)
 	n.add(point.Reading{Time: bucket.From, Value: row.Least})
-	if n.rest.Links[len(n.rest.Links)-1].Guessed = true; row.Count > 1 {
+	if n.rest.Links[len(n.rest.Links)-1].Guessed = !isEdgeAlone(&row, stored); row.Count > 1 {
 		t := bucket.To - (bucket.To-bucket.From)/row.Count
-		n.addLink(Link{Reading: point.Reading{Time: t, Value: row.Greatest}, Steps: row.Count - 1, StillSince: t, Guessed: true})
+		n.addLink(Link{Reading: point.Reading{Time: t, Value: row.Greatest}, Steps: 1, StillSince: t, Guessed: true})
 	}
 	n.bound()
 }
@@ -336,46 +341,15 @@ func (n *chain) Finish(r *Remainder) []Break {
 	if r.Unread != [2]bool{} {
 		markNearUnread(r)
 	}
-	for i := 1; i < len(r.Links) && !n.terms.OnlyBreaks; i++ {
+	if n.terms.OnlyBreaks {
+		n.markUnlisted(r.Links)
+		return n.breaks
+	}
+	for i := 1; i < len(r.Links); i++ {
 		n.book(&r.Links[i-1], &r.Links[i])
 	}
+	if len(r.Links) > 0 && !r.Unread[1] {
+		n.noteMissing(r.Links[len(r.Links)-1].Time, n.terms.Due)
+	}
 	return n.breaks
-}
-
-// book spreads what a Link adds over its time. A step that is longer than the hold counts only in a row that contains it.
-func (n *chain) book(before, l *Link) {
-	if l.Booked {
-		return
-	}
-	from, to, doubted := before.Time, l.Time, cmp.Or(l.doubted, l.Guessed, before.Guessed)
-	put := func(sum *Sum, part int64) {
-		if sum == nil {
-			return
-		}
-		parts := l.Parts
-		if part != to-from {
-			parts = Parts{l.Gain.share(part, to-from), l.Loss.share(part, to-from)}
-		}
-		sum.add(parts)
-		sum.cover(part)
-		if sum.Estimated = sum.Estimated || doubted; doubted && !n.terms.NoParts {
-			sum.InDoubt.join(parts.Gross())
-		}
-	}
-	switch n.moveTo(from); {
-	case to <= n.place.To:
-		put(n.place.Sum, to-from)
-	case to-from > n.holdAt(from):
-		put(n.rows.Unplaced(point.Span{From: from, To: to}))
-	default:
-		for t := from; t < to; t = n.place.To {
-			n.moveTo(t)
-			put(n.place.Sum, min(to, n.place.To)-t)
-		}
-	}
-	if l.Verdict != Sound {
-		if n.moveTo(to); n.place.Sum != nil {
-			n.place.Sum.Breaks, n.place.Sum.Estimated = n.place.Sum.Breaks+1, true
-		}
-	}
 }

@@ -71,7 +71,9 @@ func (n *chain) survey(links []Link) {
 			l.take(wrap)
 			fallthrough
 		default:
-			n.broken, n.breaks = append(n.broken, i), append(n.breaks, Break{before.Reading, l.Reading})
+			if n.broken = append(n.broken, i); isSure(before, l) {
+				n.breaks = append(n.breaks, Break{before.Reading, l.Reading})
+			}
 		}
 		n.positions, n.counted = append(n.positions, n.positions[i-1]+l.Steps), append(n.counted, counted)
 	}

@@ -1,6 +1,7 @@
 package energy
 
 import (
+	"math"
 	"time"
 	"unsafe"
 
@@ -53,7 +54,7 @@ func (n *holder) End() *Remainder {
 func (*holder) Compact(*Remainder) {}
 
 // Lacks implements Integrator. Readings beyond the hold add no energy, but show that an uncovered end of the range is a gap.
-// They are sought for a day.
+// Time that is not yet due is a gap only between two readings, which are then sought for a day.
 func (n *holder) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
 	if len(r.Runs) == 0 {
 		return false, false
@@ -62,12 +63,12 @@ func (n *holder) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
 	lastRun := &r.Runs[len(r.Runs)-1]
 	from, to := r.Runs[0].Ends[0].Time, lastRun.Ends[lastRun.Known-1].Time
 	if n.holdsBack() {
-		from -= n.holdAt(from - 1)
+		from = n.startOf(from, math.MinInt64)
 	} else {
-		to = later(to, n.holdAt(to))
+		to = n.endOf(to, math.MaxInt64)
 	}
-	return from > of.From && read.From > earlier(of.From, farthestGap) && n.knowsGaps(from),
-		to < of.To && read.To < later(of.To, farthestGap) && n.knowsGaps(to)
+	return from > of.From && (of.From < n.terms.Due || read.From > earlier(of.From, farthestGap)) && n.knowsGaps(from),
+		to < of.To && of.To > n.terms.Due && read.To < later(of.To, farthestGap) && n.knowsGaps(to)
 }
 
 const farthestGap = int64(24 * time.Hour)
@@ -93,9 +94,15 @@ func (n *holder) Finish(r *Remainder) []Break {
 			n.push(point.Reading{Time: max(run.Ends[1].Time, first.Time), Value: run.Ends[1].Value})
 		}
 	}
-	if n.run.Known > 0 && !n.holdsBack() {
-		last := n.last()
-		n.holdFrom(last, later(last.Time, n.holdAt(last.Time)+int64(n.terms.Bucket)))
+	if n.run.Known == 0 {
+		return nil
+	}
+	end := n.last().Time
+	if !n.holdsBack() {
+		end = n.holdFrom(n.last(), math.MaxInt64)
+	}
+	if n.doubt == 0 && n.knowsGaps(end) {
+		n.noteMissing(end, n.terms.Due)
 	}
 	return nil
 }
@@ -146,7 +153,7 @@ func (n *holder) stampOf(t int64) int64 {
 func (n *holder) count(next point.Reading) {
 	switch {
 	case n.run.Known == 0 && n.holdsBack():
-		n.holdUntil(next, next.Time-n.holdAt(next.Time-1)-int64(n.terms.Bucket))
+		n.holdUntil(next, math.MinInt64)
 	case n.run.Known == 0:
 	case n.holdsBack():
 		n.leave(n.last().Time, n.holdUntil(next, n.last().Time))
@@ -155,10 +162,34 @@ func (n *holder) count(next point.Reading) {
 	}
 }
 
+// intervalAt returns the length of the interval whose energy a reading is, or 0 if that is not known.
+func (n *holder) intervalAt(t int64) int64 {
+	if len(n.facts.Intervals) == 0 || !n.Kind.Quantity.IsInterval() {
+		return 0
+	}
+	return int64(n.facts.IntervalAt(t))
+}
+
+// endOf returns up to when a reading lasts, given the time of the next. An interval gets no longer because the next is missing, but
+// its stamp may be off by half its length.
+func (n *holder) endOf(t, next int64) int64 {
+	if interval := n.intervalAt(t); interval > 0 && next > later(t, interval+interval/2) {
+		next = later(t, interval)
+	}
+	return min(next, later(t, n.holdAt(t)))
+}
+
+// startOf is endOf for a reading that stands for the time before it.
+func (n *holder) startOf(t, last int64) int64 {
+	if interval := n.intervalAt(t - 1); interval > 0 && last < t-interval-interval/2 {
+		last = t - interval
+	}
+	return max(last, t-n.holdAt(t-1))
+}
+
 // holdFrom lets a reading last up to a time at most, and returns where it ends.
 func (n *holder) holdFrom(r point.Reading, limit int64) int64 {
-	hold := n.holdAt(r.Time)
-	end := min(limit, later(r.Time, hold))
+	end := n.endOf(r.Time, limit)
 	n.spread(r, r.Time, end)
 	n.doubtRows(r.Time, min(limit, later(end, int64(n.terms.Bucket))))
 	return end
@@ -166,7 +197,7 @@ func (n *holder) holdFrom(r point.Reading, limit int64) int64 {
 
 // holdUntil lets a reading last back to a time at most, and returns where it begins.
 func (n *holder) holdUntil(r point.Reading, limit int64) int64 {
-	start := max(limit, r.Time-n.holdAt(r.Time-1))
+	start := n.startOf(r.Time, limit)
 	n.spread(r, start, r.Time)
 	n.doubtRows(max(limit, start-int64(n.terms.Bucket)), r.Time)
 	return start
@@ -174,11 +205,14 @@ func (n *holder) holdUntil(r point.Reading, limit int64) int64 {
 
 // leave notes the time between two readings that neither covers.
 func (n *holder) leave(from, to int64) {
-	if from >= to || n.doubt > 0 || !n.knowsGaps(from) {
-		return
-	}
-	if sum, _ := n.rows.Unplaced(point.Span{From: from, To: to}); sum != nil {
-		sum.Breaks++
+	switch {
+	case from >= to || n.doubt > 0 || !n.knowsGaps(from):
+	case n.intervalAt(from) > 0:
+		n.noteMissing(from, to)
+	default:
+		if sum, part := n.rows.Unplaced(point.Span{From: from, To: to}); sum != nil {
+			sum.cover(part)
+		}
 	}
 }
 
@@ -213,7 +247,21 @@ func (n *holder) at(t int64) *Sum {
 }
 
 // Suits implements Integrator.
-func (n *holder) Suits(row *Row) bool { return n.liesInOnePlace(row.Flow) }
+func (n *holder) Suits(row *Row) bool {
+	_, sure := n.coveredBy(row)
+	return sure && n.liesInOnePlace(row.Flow) && n.intervalAt(row.Flow.Ends[0].Time) == n.intervalAt(row.Flow.Last().Time)
+}
+
+// coveredBy returns how much of the time from a row's first reading to its last is covered, and whether the row shows that. Its
+// count shows missing intervals, but not by how much the stamps around them are off.
+func (n *holder) coveredBy(row *Row) (_ int64, sure bool) {
+	first := row.Flow.Ends[0].Time
+	length, interval := row.Flow.Last().Time-first, n.intervalAt(first)
+	if interval == 0 || length/interval < row.Count-1 || length-(row.Count-1)*interval <= interval/2 {
+		return length, true
+	}
+	return (row.Count - 1) * interval, length%interval == 0
+}
 
 // AddRow implements Integrator.
 func (n *holder) AddRow(row *Row) {
@@ -227,7 +275,11 @@ func (n *holder) AddRow(row *Row) {
 	first, last := flow.Ends[0], *flow.Last()
 	n.add(first)
 	if sum := n.at(first.Time); sum != nil {
-		switch length := last.Time - first.Time; {
+		length, sure := n.coveredBy(row)
+		if sum.Estimated = sum.Estimated || !sure; length < last.Time-first.Time {
+			n.noteMissing(first.Time, last.Time)
+		}
+		switch {
 		case n.madeAs(flow) == n.Kind.Quantity, n.madeAs(flow).IsInterval() && n.Kind.Quantity.IsInterval():
 			sum.add(partsOf(flow))
 			sum.cover(length)
@@ -264,6 +316,10 @@ func (n *holder) Guess(f *point.FieldSummaries, from int, stored []int64) {
 		return
 	}
 	row, bucket := n.bucketOf(f, from, stored)
+	if isEdgeAlone(&row, stored) {
+		n.add(point.Reading{Time: bucket.From, Value: row.Least})
+		return
+	}
 	n.suspect(true)
 	n.add(n.within(bucket, row.mean()))
 }
@@ -288,9 +344,9 @@ func (n *holder) addIntervals(f *point.FieldSummaries, i int, stored []int64) {
 	case part == block.Edge:
 		n.add(point.Reading{Time: bucket.From, Value: row.Sum})
 	default:
-		// A whole bucket may have a point at its start, which belongs to the row before.
-		n.suspect(part == block.Whole && n.holdsBack())
-		n.doubtRows(bucket.From-1, bucket.From)
+		if n.suspect(true); part == block.Whole && n.holdsBack() {
+			n.doubtRows(bucket.From-1, bucket.From) // A point at the bucket's start belongs to the row before.
+		}
 		n.add(n.within(bucket, point.Zero))
 		if sum := n.at(bucket.From); sum != nil {
 			row.addSum(sum, point.Zero)

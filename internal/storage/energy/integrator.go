@@ -23,7 +23,7 @@ type Place struct {
 type Rows interface {
 	// At returns the Place that holds a time, which is all of the meter's unbroken time in one row. It is valid until the next call.
 	At(t int64) Place
-	// Unplaced returns the Sum for a long step that no row contains, or nil if it is left out, and how much of its time counts.
+	// Unplaced returns the Sum for some time that no row has, or nil if it is left out, and how much of its time counts.
 	Unplaced(point.Span) (*Sum, int64)
 }
 
@@ -32,6 +32,8 @@ type Terms struct {
 	// First is the kind by which the field's bare Flows were made.
 	Kind, First  point.FieldKind
 	Hold, Bucket time.Duration
+	// Due is the time before which a meter that has stopped reporting lacks readings.
+	Due int64
 	// OwnHolds lets a meter's interval lengthen its hold.
 	OwnHolds bool
 	// OnlyBreaks is set if the caller wants those, and no energy.
@@ -167,6 +169,16 @@ func (b *books) moveTo(t int64) {
 	}
 }
 
+// noteMissing notes that no reading covers some time.
+func (b *books) noteMissing(from, to int64) {
+	if from >= to {
+		return
+	}
+	if sum, _ := b.rows.Unplaced(point.Span{From: from, To: to}); sum != nil {
+		sum.Breaks++
+	}
+}
+
 // liesInOnePlace reports whether all the readings of a Flow do.
 func (b *books) liesInOnePlace(flow *point.Flow) bool {
 	b.moveTo(flow.Ends[0].Time)
@@ -185,4 +197,10 @@ func (b *books) bucketOf(f *point.FieldSummaries, from int, stored []int64) (row
 	row.Count, row.Least, row.Greatest, row.Sum = total.Result()
 	start, _ := block.PartAt(stored[0])
 	return row, point.Span{From: start, To: start + int64(b.terms.Bucket)}
+}
+
+// isEdgeAlone reports whether a bucket that is given to Guess has one reading, at its very start. That one is no guess.
+func isEdgeAlone(row *Row, stored []int64) bool {
+	_, part := block.PartAt(stored[0])
+	return row.Count == 1 && part == block.Edge
 }

@@ -13,7 +13,7 @@ type Sum struct {
 	Parts
 	// Covered adds up the seconds over which they are spread.
 	Covered Amount
-	// Breaks counts a total's breaks. In the Sum of what is unplaced, it counts the gaps that other kinds leave uncovered.
+	// Breaks counts a total's breaks. In the Sum of what is unplaced, it counts the times that lack readings.
 	Breaks int64
 	// Estimated is set if some of it is in doubt. For a total, InDoubt is how much of the import plus export that is.
 	Estimated bool

@@ -39,11 +39,15 @@ type EnergyOracle struct {
 	Grain int64
 	// A row that begins before ColdBelow may have whole summaries in its estimated part.
 	ColdBelow int64
+	// Due, if set, is an hour before the present.
+	Due int64
 
 	Rows     map[EnergyRow]EnergySum
 	Unplaced float64
-	// Uncovered is set if the answer must warn of time between two readings, and mayBeUncovered if it may.
+	// Uncovered is set if the answer must warn of time that no reading covers, and mayBeUncovered if it may.
 	Uncovered, mayBeUncovered bool
+	// heard has the meters with a reading in the range.
+	heard []string
 	// Breaks has those whose steps overlap the chosen time.
 	Breaks []Break
 }
@@ -79,6 +83,9 @@ func (o *EnergyOracle) Add(points []Point, field int) {
 		} else {
 			o.addHeld(p.Meter, readings)
 		}
+		if slices.ContainsFunc(readings, func(r reading) bool { _, counts := o.rowAt(p.Meter, r.time); return counts }) {
+			o.heard = append(o.heard, p.Meter)
+		}
 		readings = nil
 	}
 }
@@ -96,19 +103,30 @@ func (o *EnergyOracle) holdAt(meter string, t int64) int64 {
 	return cmp.Or(o.Hold, int64(max(15*time.Minute, factAt(o.Facts[meter].Intervals, t)*3/2)))
 }
 
+// lasts returns for how long a reading counts whose neighbour is so far away.
+func (o *EnergyOracle) lasts(meter string, stamp, gap int64) int64 {
+	if interval := int64(factAt(o.Facts[meter].Intervals, stamp)); o.Kind.Quantity.IsInterval() && interval > 0 && gap > interval*3/2 {
+		gap = interval
+	}
+	return min(gap, o.holdAt(meter, stamp))
+}
+
 // addHeld adds the readings of a power, or of intervals.
 func (o *EnergyOracle) addHeld(meter string, readings []reading) {
 	q := o.Kind.Quantity
 	for i, r := range readings {
-		stamp, from, to := r.time, r.time, r.time+o.holdAt(meter, r.time)
+		stamp, from, to := r.time, r.time, r.time+o.lasts(meter, r.time, math.MaxInt64)
 		if q == point.PowerEnd || q == point.EnergyEnd {
-			if stamp, from, to = r.time-1, r.time-o.holdAt(meter, r.time-1), r.time; i > 0 {
-				from = max(from, readings[i-1].time)
+			if stamp, from, to = r.time-1, r.time-o.lasts(meter, r.time-1, math.MaxInt64), r.time; i > 0 {
+				from = r.time - o.lasts(meter, stamp, r.time-readings[i-1].time)
 				o.leave(meter, readings[i-1], r, readings[i-1].time, from)
 			}
 		} else if i+1 < len(readings) {
-			to = min(to, readings[i+1].time)
+			to = r.time + o.lasts(meter, stamp, readings[i+1].time-r.time)
 			o.leave(meter, r, readings[i+1], to, readings[i+1].time)
+		}
+		if i+1 == len(readings) {
+			o.leave(meter, r, reading{time: never}, to, never)
 		}
 		if q.IsPower() {
 			o.spread(stretch{meter, from, to, r.value * time.Duration(to-from).Hours(), false})
@@ -154,26 +172,36 @@ func (o *EnergyOracle) isChosen(meter string, from, to int64) bool {
 	return false
 }
 
+// never is the time of the reading after a meter's last.
+const never = math.MaxInt64
+
 // leave notes some time that is left uncovered between two readings. The answer must know of that if one lies in its range,
-// and the other within a day of that.
+// and either the time is due or the other lies within a day of that.
 func (o *EnergyOracle) leave(meter string, a, b reading, from, to int64) {
 	undeclared := o.Kind.Quantity.IsInterval() && o.Hold == 0 && factAt(o.Facts[meter].Intervals, from) == 0
 	if from < to && !undeclared && o.isChosen(meter, from, to) {
 		heard := o.From <= a.time && a.time < o.To || o.From < b.time && b.time < o.To
-		o.mayBeUncovered, o.Uncovered = true, o.Uncovered || heard && o.From-day <= a.time && b.time < o.To+day
+		due := o.isChosen(meter, from, min(to, o.Due))
+		o.Uncovered = o.Uncovered || heard && (due || o.From-day <= a.time && b.time < o.To+day)
+		o.mayBeUncovered = o.mayBeUncovered || b.time != never || due || o.Due == 0
 	}
+}
+
+// liesInOneRow reports whether all of a stretch does.
+func (o *EnergyOracle) liesInOneRow(s stretch) bool {
+	first, _ := o.RowOf(s.meter, s.from)
+	contained := o.From <= s.from && s.to <= o.To
+	for t := s.from; t < s.to && contained; t += o.Grain - t%o.Grain {
+		row, counts := o.RowOf(s.meter, t)
+		contained = counts && row == first
+	}
+	return contained
 }
 
 // addStep adds a total's step, which counts only in a row that contains it if it is longer than the hold.
 func (o *EnergyOracle) addStep(s stretch) {
 	from, to := max(s.from, o.From), min(s.to, o.To)
-	first, _ := o.RowOf(s.meter, s.from)
-	contained, long := from == s.from && to == s.to, s.to-s.from > o.holdAt(s.meter, s.from)
-	for t := from; t < to && long && contained; t += o.Grain - t%o.Grain {
-		row, counts := o.RowOf(s.meter, t)
-		contained = counts && row == first
-	}
-	if contained || !long {
+	if s.to-s.from <= o.holdAt(s.meter, s.from) || o.liesInOneRow(s) {
 		o.spread(s)
 		return
 	}
@@ -226,6 +254,14 @@ func (o *EnergyOracle) Check(a *query.Answer) error {
 	warnings := len(a.Remarks())
 	if a.Figures.LacksOutskirts {
 		warnings--
+	}
+	for _, remark := range a.Remarks() {
+		if !strings.Contains(remark, "have no reading in the range") {
+			continue
+		}
+		if warnings--; slices.ContainsFunc(o.heard, func(meter string) bool { return strings.Contains(remark, fmt.Sprintf("%+q", meter)) }) {
+			return fmt.Errorf("the answer warns %q of a meter that has readings", remark)
+		}
 	}
 	switch warned := warnings > 0; {
 	case err != nil:

@@ -197,6 +197,25 @@ func (m *total) markReturns(mark func(first, last int)) {
 	}
 }
 
+// sidesOf cuts a step from a value at its exchanges. It stays whole, and is in doubt, unless all sides go its way.
+func (m *total) sidesOf(step stretch, value float64) (sides []stretch) {
+	rest := step
+	for _, e := range m.facts.Exchanges {
+		if step.from < e.At && e.At < step.to {
+			old := stretch{step.meter, rest.from, e.At, e.Final.Float() - value, step.doubted}
+			sides, rest.from, rest.amount, value = append(sides, old), e.At, rest.amount-old.amount, e.Initial.Float()
+		}
+	}
+	sides = append(sides, rest)
+	for _, side := range sides {
+		if math.Abs(side.amount) > 1e-8 && side.amount*step.amount <= 0 {
+			step.doubted = true
+			return []stretch{step}
+		}
+	}
+	return sides
+}
+
 // addTotal adds all the readings of a register, a net or a counter.
 func (o *EnergyOracle) addTotal(meter string, readings []reading) {
 	m := total{o.Kind, o.Facts[meter], readings, make([]float64, len(readings)), make([]bool, len(readings))}
@@ -205,15 +224,25 @@ func (o *EnergyOracle) addTotal(meter string, readings []reading) {
 		m.adds[i], m.broken[i] = adds, !sound
 	}
 	adds, doubted := m.estimate()
+	if last := len(readings) - 1; last >= 0 {
+		o.leave(meter, readings[last], reading{time: never}, readings[last].time, never)
+	}
 	for i := 1; i < len(readings); i++ {
 		a, b := readings[i-1], readings[i]
 		if b.time < o.From || a.time >= o.To {
 			continue
 		}
-		if o.addStep(stretch{meter, a.time, b.time, adds[i], doubted[i]}); !m.broken[i] {
+		sides := []stretch{{meter, a.time, b.time, adds[i], doubted[i]}}
+		if !m.broken[i] && len(m.facts.Exchanges) > 0 && !o.liesInOneRow(sides[0]) {
+			sides = m.sidesOf(sides[0], a.value)
+		}
+		for _, side := range sides {
+			o.addStep(side)
+		}
+		if !m.broken[i] {
 			continue
 		}
-		if row, counts := o.rowAt(meter, b.time); counts {
+		if row, counts := o.rowAt(meter, b.time-1); counts {
 			sum := o.Rows[row]
 			sum.Breaks, sum.Estimated = sum.Breaks+1, true
 			o.Rows[row] = sum

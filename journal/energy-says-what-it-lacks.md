@@ -1,0 +1,41 @@
+# Energy says what it lacks
+
+A bill was short with no sign if a meter died, was away for days, or had fallen silent before the range. Only `meters` showed the first two, and nothing the third.
+
+## What warns
+
+| Rule | Outcome |
+|---|---|
+| Any time that no reading covers | Every range that begins before a meter's first reading, and every one that reaches the present, would warn. So would a join with customers who have no meter yet |
+| A row of zeros for each silent meter | SQL would bill 0 kWh as a fact. Not built |
+| Time after a meter's first reading, but for the last hour | Taken |
+
+The end of a range needs no search: whether the meter returns or not, the time is missing. Its start does, to tell a new meter from one that returns.
+
+## Finding the silent
+
+| Way | Outcome |
+|---|---|
+| Stores join the labels with their scan | A meter that has moved is silent in one group and heard in another, so each would need a note. It also finds no unlabelled meter. Not built |
+| List the meters heard, and then the others, as the search for silent totals does | That holds every id, and gives up at 131,072 |
+| One listing of last readings with the sieve of `/v1/silent`, which stops at the fourth | Taken. It holds nothing, and a large fleet ends it soonest |
+
+A listing costs by its cold time, so a cold range looks back only for its own length. A meter with no labels that died earlier is not named. The range in which it died does warn, so no meter leaves consecutive bills in silence.
+A meter that still sends other fields is not silent, and is likewise warned of only then.
+
+These are milliseconds from `tools/energycost.py`, in one run each on four cores of a busy machine, so only their size counts. No meter is silent, which is the dearest case.
+
+| 4,000 meters every 15 minutes | Register, `8f602b28` | Now | Power, `8f602b28` | Now |
+|---|--:|--:|--:|--:|
+| A hot hour, 100 meters | 5.1 | 6.1 | 2.2 | 3.8 |
+| A hot hour | 42 | 38 | 12 | 21 |
+| A hot day | 61 | 69 | 20 | 27 |
+| A cold day | 158 | 147 | 55 | 41 |
+| 27 cold days | 863 | 1,097 | 331 | 415 |
+
+A range within the last hour, as in a heatwave, makes no listing.
+
+## A third verdict
+
+A new verdict would have needed a new cluster format. A link's `Guessed` says as much, once each guessed reading is one step: a single guessed step has a guessed reading, and several have real ends.
+Marking 96 readings around every guessed step was weighed and dropped. It would mark three hours of a sound exchange that one bucket cannot split into import and export.
