@@ -132,6 +132,7 @@ func (m *machine) backUp(request cluster.BackupRequest) *backupWork {
 		b.Own, b.Snapshot, b.Stopped = m.store.tier.Store, m.trustedSnapshot, func() error { return m.backupStopped(b) }
 		b.Portrait = func() (*cluster.Portrait, error) { return m.unspoiltPortrait(&request) }
 		b.Unspoilt, b.Volume = func() error { return m.checkUnspoilt(&request) }, m.store.shelf.Read
+		b.KeepSchemes = func() error { return m.backUpSchemes(request.URL) }
 		if i := slices.IndexFunc(all.latest, func(other *backupWork) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
 			all.latest = slices.Delete(all.latest, i, i+1)
 		}
@@ -178,16 +179,10 @@ func (m *machine) attemptBackup(b *backupWork) error {
 		m.damage(err)
 		return err
 	}
-	// No point depends on the folded schemes, or on pruning, so neither fails the backup. The next one tries again.
-	if slices.Index(b.Request.Groups, b.GroupID) == 0 {
-		if err := m.keepSchemes(b.Request.URL); err != nil {
-			m.store.log.Warn("cannot back up the folded schemes", "error", err)
-		}
-	}
 	if err := b.Record(); err != nil {
 		return err
 	}
-	if err := b.Prune(); err != nil {
+	if err := b.Prune(); err != nil { // No point depends on that, and the next backup tries again.
 		m.store.log.Warn("cannot delete old backups", "group", m.replica.Group, "error", err)
 	}
 	return nil

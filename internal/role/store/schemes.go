@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
@@ -17,7 +18,7 @@ func (m *machine) startSchemeKeeper() {
 	var kept timeline.Version
 	step := func() (more bool, err error) {
 		if folded := m.store.agent.View().Timeline.Past().Version; folded > kept && m.coldHealth().Marked {
-			if err = m.keepSchemes(""); err == nil {
+			if err = m.keepSchemes("", m.store.agent.View()); err == nil {
 				kept = folded
 			}
 		}
@@ -28,9 +29,17 @@ func (m *machine) startSchemeKeeper() {
 	})
 }
 
-// keepSchemes copies the folded schemes to a backup's bucket, or for "" to the cold store.
-func (m *machine) keepSchemes(url string) error {
-	view := m.store.agent.View()
+// backUpSchemes goes by a confirmed view, since another group's part may have a later fold than this store has heard of.
+func (m *machine) backUpSchemes(url string) error {
+	view, err := m.store.agent.Fresh(commitTimeout)
+	if err != nil {
+		return err
+	}
+	return m.keepSchemes(url, view)
+}
+
+// keepSchemes copies a view's folded schemes to a backup's bucket, or for "" to the cold store.
+func (m *machine) keepSchemes(url string, view *cluster.View) error {
 	if view.Timeline.Past().Version == 0 {
 		return nil
 	}

@@ -362,6 +362,10 @@ func TestARestoredClusterListsTheFoldedSchemesOrSaysThatItCannot(t *testing.T) {
 		s.Sleep(40 * time.Second)
 		folded := s.history()
 		s.require(len(folded.Schemes) == 2*timeline.FoldStep && !folded.Partial, "the source has folded %d schemes", len(folded.Schemes))
+		s.vault.refuses = func(name string) bool { return strings.Contains(name, "/schemes-") }
+		_, err := s.runBackup(0, 10*time.Second)
+		s.require(err != nil, "a backup without the folded schemes is called whole")
+		s.vault.refuses = func(string) bool { return false }
 		s.backUp(0)
 		for _, source := range []*sim.Bucket{s.cold, s.buckets[backupURL]} {
 			s, _ = s.restored(source, func(target *saver) {

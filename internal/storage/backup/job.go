@@ -40,6 +40,8 @@ type Job struct {
 	Portrait func() (*cluster.Portrait, error)
 	// Unspoilt asks control whether any order has destroyed data since the backup began, and fails if so.
 	Unspoilt func() error
+	// KeepSchemes copies the folded schemes to the target.
+	KeepSchemes func() error
 	// Volume returns one of the shelf.
 	Volume func(cluster.VolumeName) (shelf.Volume, error)
 	// Stopped is asked before each object, and ends the work with its error.

@@ -45,7 +45,7 @@ func backingUpTo(r *coldtest.Rig, target bucket.Bucket) *gapped {
 func (g *gapped) nextBackup() *Job {
 	g.Clock += int64(time.Minute)
 	b := &Job{GroupID: 1, Group: g.Leader, Own: g.own, Editor: g.editor, Snapshot: g.SealedSnapshot, Stopped: func() error { return nil }}
-	b.Unspoilt = b.Stopped
+	b.Unspoilt, b.KeepSchemes = b.Stopped, func() error { return nil }
 	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.Clock + max(0, g.Ahead), Groups: []timeline.GroupID{1}, Keep: cmp.Or(g.keep, time.Second)}
 	b.Portrait = func() (*cluster.Portrait, error) {
 		p := &cluster.Portrait{Settings: g.Config, Past: g.View.Past}

@@ -93,6 +93,10 @@ func (b *Job) Record() error {
 	if there, err := objstore.Has(b.to.Bucket, name); there || err != nil {
 		return err
 	}
+	// Without them a restored cluster could take no import or correction of their time.
+	if err := b.KeepSchemes(); err != nil {
+		return b.makeRoom(err)
+	}
 	if err := b.Unspoilt(); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A manifest has only an outline of the folded schemes. A bucket also keeps the schemes of each fold in full, as a volume, so that a
-// restored cluster can list them. A volume's name has the version and the threshold of its last scheme.
+// restored cluster can list them, and import into their time. A volume's name has the version and the threshold of its last scheme.
 
 const volumePrefix = "/schemes-"
 
@@ -68,7 +68,7 @@ func KeepSchemes(t *objstore.Store, url, clusterID string, folded timeline.Versi
 		}
 		data := (&catalog.Volume{Schemes: volume}).Encode()
 		if err := b.Put(fmt.Sprintf("%s%s%012d-%d", clusterID, volumePrefix, last.Version, last.Effective), bytes.NewReader(data), int64(len(data))); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", objstore.ErrNotPut, err)
 		}
 		have.last = last.Version
 	}
@@ -93,7 +93,7 @@ func ReadSchemes(t *objstore.Store, clusterID string, first timeline.Version) (s
 
 // lossAfter says that the next volume is gone.
 func lossAfter(clusterID string, volumes []listedVolume) string {
-	return fmt.Sprintf("%v: %s%s%012d-* is gone, so a restored cluster could not list its first schemes",
+	return fmt.Sprintf("%v: %s%s%012d-* is gone, so a restored cluster could take no import or correction of the time of its folded schemes",
 		objstore.ErrDamaged, clusterID, volumePrefix, (len(volumes)+1)*timeline.FoldStep)
 }
 
