@@ -202,7 +202,7 @@ func formInSteps(cmd *cobra.Command, conn *connection, request cluster.InitReque
 		return err
 	}
 	if past := plan.Portrait.Past; past != nil && len(folded) == 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "The source lacks the first %d schemes in full, so listings of their time are partial. No point depends on that.\n", past.Version)
+		fmt.Fprintf(cmd.OutOrStdout(), "The source lacks the first %d schemes in full, so their time takes no import or correction, and its listings are partial. All its points can be read.\n", past.Version)
 	}
 	steps, err := plan.Steps(folded)
 	for i := 0; i < len(steps) && err == nil; i++ {
