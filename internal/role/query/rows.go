@@ -39,6 +39,9 @@ func (r *Rows) Raw() bool { return len(r.Values) > 0 }
 // Without returns the rows after the first n, which share r's memory.
 func (r *Rows) Without(n int) *Rows { return new(Rows).view(r, n, len(r.Times)) }
 
+// First returns the first n rows, which share r's memory.
+func (r *Rows) First(n int) *Rows { return new(Rows).view(r, 0, n) }
+
 // hasNegativeZero reports whether a value, or the maximum of a summary, is -0.
 func (r *Rows) hasNegativeZero() bool {
 	has := func(values []point.Value) bool { return slices.Contains(values, point.NegativeZero) }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -186,7 +187,7 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 		if rows == nil {
 			return err
 		}
-		if rows, err = d.unwritten(rows, answer.End); err != nil {
+		if rows, err = d.unwritten(d.own(rows, answer), answer.End); err != nil {
 			return err
 		} else if len(rows.Times) == 0 {
 			continue
@@ -201,9 +202,26 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 	return answer.Losses()
 }
 
+// own leaves out the rows of the parts before and after this one. Two parts meet at a step's end, and a read widens an old bound to a
+// whole cold bucket.
+func (p *part) own(rows *query.Rows, answer *query.Answer) *query.Rows {
+	if !answer.Widened {
+		return rows
+	}
+	if n, _ := slices.BinarySearch(rows.Times, p.To); p.To < p.Request.To.UnixNano() {
+		rows = rows.First(n)
+	}
+	if p.From <= p.Request.From.UnixNano() {
+		return rows
+	}
+	return rows.Without(sort.Search(len(rows.Times), func(i int) bool {
+		return rows.Times[i] >= p.From || !rows.Raw() && answer.End(rows.Times[i]) > p.From
+	}))
+}
+
 // unwritten leaves out the rows that the last file has. If that ended within a cold bucket, a read may still begin at the bucket's start.
 func (d *draft) unwritten(rows *query.Rows, end func(start int64) int64) (*query.Rows, error) {
-	if d.at.Time == 0 || string(rows.Meter) != d.at.Meter || rows.Times[0] >= d.at.Time {
+	if len(rows.Times) == 0 || d.at.Time == 0 || string(rows.Meter) != d.at.Meter || rows.Times[0] >= d.at.Time {
 		return rows, nil
 	}
 	n, _ := slices.BinarySearch(rows.Times, d.at.Time)
