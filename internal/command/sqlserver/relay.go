@@ -53,7 +53,14 @@ func (s *server) relay(ctx context.Context, g *guest, backend *pgconn.HijackedCo
 		_, err := passMessages(backend.Conn, g.in, clock.asked)
 		end(err)
 	})
-	tasks.Go(func() { end(s.review(session, g)) })
+	// Each has a task of its own, since the schema may have to wait for a group.
+	tasks.Go(func() { end(review(session, func() error { return g.checkToken(session) })) })
+	tasks.Go(func() {
+		end(review(session, func() error {
+			s.tables.review(session, g)
+			return nil
+		}))
+	})
 	tasks.Go(func() {
 		<-session.Done()
 		_, _ = backend.Conn.Close(), process.Signal(syscall.SIGTERM) // Either fails only if it comes second.
@@ -69,21 +76,28 @@ func (s *server) relay(ctx context.Context, g *guest, backend *pgconn.HijackedCo
 	tasks.Wait()
 }
 
-// review keeps the tables up to date, and returns once the session or its token has ended.
-func (s *server) review(session context.Context, g *guest) error {
-	for {
+// review makes a check again and again, until it fails or the session has ended.
+func review(session context.Context, check func() error) (err error) {
+	for err == nil {
 		select {
 		case <-session.Done():
 			return nil
 		case <-time.After(reviewPause):
 		}
-		if g.token != "" {
-			if _, err := g.cluster.Access(session); isRefusal(err) {
-				return farewell{codeBadPassword, "the token has expired or been revoked"}
-			}
-		}
-		s.tables.review(session, g)
+		err = check()
 	}
+	return err
+}
+
+// checkToken fails once the guest's token has ended.
+func (g *guest) checkToken(session context.Context) error {
+	if g.token == "" {
+		return nil
+	}
+	if _, err := g.cluster.Access(session); isRefusal(err) {
+		return farewell{codeBadPassword, "the token has expired or been revoked"}
+	}
+	return nil
 }
 
 // passMessages copies messages until either side fails, and gives the kind of each to note before that is passed on. It reports

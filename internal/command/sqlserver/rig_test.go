@@ -2,6 +2,7 @@ package sqlserver_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ func TestMain(m *testing.M) {
 
 // A rig is a cluster, and `wattshed sql` in front of it.
 type rig struct {
+	// proxy, if set, is the URL that serve gives in place of the routers'.
+	proxy string
 	*local.Cluster
 	admin   *client.Client
 	port    string
@@ -97,7 +100,7 @@ func (r *rig) serve(t *testing.T, flags ...string) {
 	address, err := ports.Reserve()
 	must(t, err)
 	_, r.port, _ = net.SplitHostPort(address)
-	flags = append(flags, "--listen", address, "--dir", r.dir, "--url", strings.Join(r.RouterURLs(), ","))
+	flags = append(flags, "--listen", address, "--dir", r.dir, "--url", cmp.Or(r.proxy, strings.Join(r.RouterURLs(), ",")))
 	if r.ClientConfig().Token != "" {
 		flags = append(flags, "--ca", filepath.Join(r.CredentialsDir(), auth.AuthorityFile))
 	}
