@@ -71,17 +71,39 @@ type loggedRead struct {
 	EndMeter   string    `json:"end_meter,omitempty"`
 	Contains   string    `json:"contains,omitempty"`
 	Labels     []string  `json:"labels,omitempty"`
-	// Expressions are PromQL's.
+	// Expressions and Lookback are PromQL's.
 	Expressions []string `json:"expressions,omitempty"`
+	Lookback    string   `json:"lookback_delta,omitempty"`
 	From        string   `json:"from,omitempty"`
 	To          string   `json:"to,omitempty"`
 }
 
+// obeyedBy returns those of a request's parameters that its call obeys. A call under /v1 refuses any other, and so reads nothing.
+func obeyedBy(path string, given url.Values) url.Values {
+	names := "match[] start end"
+	switch {
+	case strings.HasPrefix(path, "/v1/"):
+		return given
+	case path == "/api/v1/query":
+		names = "query time lookback_delta"
+	case path == "/api/v1/query_range":
+		names = "query start end lookback_delta"
+	case path == "/federate":
+		names = "match[] time lookback_delta"
+	}
+	obeyed := url.Values{}
+	for name := range strings.FieldsSeq(names) {
+		obeyed[name] = given[name]
+	}
+	return obeyed
+}
+
 func describeRead(r *http.Request, given url.Values) loggedRead {
+	given = obeyedBy(r.URL.Path, given)
 	read := loggedRead{
 		Time: time.Now().UTC(), Token: callerOf(r).Name, Client: r.RemoteAddr, Call: r.URL.Path,
 		Meters: given["meter"], StartMeter: given.Get("start_meter"), EndMeter: given.Get("end_meter"), Contains: given.Get("contains"),
-		Labels: given["label"], Expressions: slices.Concat(given["query"], given["match[]"]),
+		Labels: given["label"], Expressions: slices.Concat(given["query"], given["match[]"]), Lookback: given.Get("lookback_delta"),
 	}
 	if given.Has("prefix") {
 		read.Prefix = new(given.Get("prefix"))

@@ -25,14 +25,19 @@ func callerOf(r *http.Request) auth.Caller {
 	return caller
 }
 
-// Audited logs each request that only an admin or an editor may make and that can change something.
-func Audited(routes []Route, log *slog.Logger) []Route {
+// Audited logs each request that only an admin or an editor may make and that can change something. It refuses one for whose line the
+// log has no room.
+func Audited(routes []Route, log *slog.Logger, hasRoom func(auth.Scope) bool) []Route {
 	for i, route := range routes {
 		// An edit is logged when it begins. Its further requests are many, and no delete could take their readings out of a log.
 		if !route.changes() || strings.HasPrefix(route.Pattern, http.MethodGet) || strings.Contains(route.Pattern, "/v1/edits/{edit}/") {
 			continue
 		}
 		routes[i].Handler = func(w http.ResponseWriter, r *http.Request) {
+			if !hasRoom(callerOf(r).Scope()) {
+				writeError(w, http.StatusServiceUnavailable, "this node's log has stalled, and it takes no action that would be missing there; ask another node")
+				return
+			}
 			record := &auditRecord{ResponseWriter: w, ReadCloser: r.Body}
 			r.Body = record
 			route.Handler(record, r)

@@ -105,7 +105,7 @@ func (p *process) checkOrder(req *rpc.Request, token string) error {
 	switch {
 	case refusal == nil:
 		if sender := req.Sender(); sender != nil && !slices.Contains(frequentOrders, req.Kind()) {
-			p.Log.Info("took an admin's order", "token", caller.Name, "through", sender.Host)
+			p.LogEnd.actions.Info("took an admin's order", "token", caller.Name, "through", sender.Host)
 		}
 		return nil
 	case refusal.Status == http.StatusServiceUnavailable:

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
 const (
-	// logBacklog is how many lines may wait for the log's reader.
-	logBacklog = 4096
+	// logBacklog is how many lines may wait for the log's reader. Those of admins' actions may make that actionBacklog.
+	logBacklog, actionBacklog = 4096, 4 * logBacklog
 	// logPatience is how long a task waits for its line to be written, so that a working log has the
 	// line even if the process is then killed.
 	logPatience = 20 * time.Millisecond
@@ -31,39 +33,59 @@ type logLine struct {
 	written chan struct{}
 }
 
-// LogEnd is how a process that is ending writes to its log.
-type LogEnd struct{ queue *logQueue }
+// LogEnd is how a process writes what its log must not drop: its last words, and the actions of admins.
+type LogEnd struct {
+	queue   *logQueue
+	actions *slog.Logger
+}
 
 // Write waits up to lastWords for the text and all before it to be written.
 func (e LogEnd) Write(text []byte) (int, error) {
-	e.queue.put(slices.Clone(text)).await(lastWords)
+	e.queue.put(text, actionBacklog).await(lastWords)
 	return len(text), nil
 }
 
 // Flush waits up to lastWords for all that has been logged to be written.
 func (e LogEnd) Flush() { _, _ = e.Write(nil) }
 
-// NewLog returns a logger that never waits for long.
-func NewLog(out io.Writer, format func(io.Writer) slog.Handler) (*slog.Logger, LogEnd) {
-	q := &logQueue{lines: make(chan logLine, logBacklog)}
-	go q.drain(out, slog.New(format(out)))
-	return slog.New(format(q)), LogEnd{q}
+// hasRoom reports whether the line of an action would be kept. Editors leave room for admins, and those for the actions under way.
+func (e LogEnd) hasRoom(scope auth.Scope) bool {
+	if scope == auth.Edit {
+		return len(e.queue.lines) < actionBacklog/2
+	}
+	return len(e.queue.lines) < actionBacklog-logBacklog
 }
 
-func (q *logQueue) Write(text []byte) (int, error) {
-	if line := q.put(slices.Clone(text)); !q.behind.Load() && !line.await(logPatience) {
+// NewLog returns a logger that never waits for long.
+func NewLog(out io.Writer, format func(io.Writer) slog.Handler) (*slog.Logger, LogEnd) {
+	q := &logQueue{lines: make(chan logLine, actionBacklog)}
+	go q.drain(out, slog.New(format(out)))
+	return slog.New(format(logWriter{q, logBacklog})), LogEnd{q, slog.New(format(logWriter{q, actionBacklog}))}
+}
+
+// A logWriter drops its lines while so many wait.
+type logWriter struct {
+	*logQueue
+	backlog int
+}
+
+func (q logWriter) Write(text []byte) (int, error) {
+	if line := q.put(text, q.backlog); !q.behind.Load() && !line.await(logPatience) {
 		q.behind.Store(true)
 	}
 	return len(text), nil
 }
 
-func (q *logQueue) put(text []byte) logLine {
-	line := logLine{text, make(chan struct{})}
-	select {
-	case q.lines <- line:
-	default:
-		q.dropped.Add(1)
+func (q *logQueue) put(text []byte, backlog int) logLine {
+	line := logLine{slices.Clone(text), make(chan struct{})}
+	if len(q.lines) < backlog {
+		select {
+		case q.lines <- line:
+			return line
+		default:
+		}
 	}
+	q.dropped.Add(1)
 	return line
 }
 

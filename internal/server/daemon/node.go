@@ -101,7 +101,7 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	go every(ctx, reviewPause, func() { p.queries.Review(p.stillValid) })
 	// HTTP opens only now, so that clients go to another router while this one reads its disk.
 	door := &door{stop: ctx}
-	err = door.serve(p, n, config, reads.Cover(api.Audited(p.nodeRoutes(n, config.Roles, door), p.Log)))
+	err = door.serve(p, n, config, reads.Cover(api.Audited(p.nodeRoutes(n, config.Roles, door), p.LogEnd.actions, p.LogEnd.hasRoom)))
 	n.Drain(drainTimeout)
 	runtime.KeepAlive(p.lock)
 	return err
