@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -49,7 +50,25 @@ func (m *machine) startLoans() {
 	})
 }
 
+var errMayBeACopy = errors.New("this site may be a copy of the cluster, whose original still needs them; if it is not, run `wattshed loans --release`")
+
+// checkHome fails unless this is the restored cluster itself. Its copies share its id, and so its loans. Any of them can be at home in
+// a bucket to which it has moved.
+func (s *Store) checkHome() (err error) {
+	view, site, home := s.agent.View(), s.agent.Site(), uint64(0)
+	if view.Settings.ColdURL != "" {
+		home, err = objstore.Home(s.tier.Bucket, view.Cluster)
+	}
+	if err == nil && (site != home || site != 0 && view.FormerColdURL != "") {
+		return errMayBeACopy
+	}
+	return err
+}
+
 func (m *machine) releaseLoans(lenders []cluster.Lender) error {
+	if err := m.store.checkHome(); err != nil {
+		return err
+	}
 	borrower, _ := m.ID()
 	for _, from := range lenders {
 		source, err := m.store.tier.OpenOther(from.URL)
