@@ -10,7 +10,8 @@ import (
 )
 
 // A router that cannot reach control reads lines by the rules that the stores have. So a change that makes those rules wrong needs most
-// stores of each group, much as a scheme needs fences. A group that can take a point then has a store that knows better.
+// stores of each group, much as a scheme needs fences. A group that can take a point then has a store that knows better, and
+// its leader refuses a write that names the former rules.
 
 // Twice rulesPatience is within one attempt of an order. Its sender makes more, for which the reports have time to come.
 const rulesPatience, rulesPoll = 800 * time.Millisecond, 50 * time.Millisecond
@@ -20,7 +21,7 @@ func (l *leader) configure(ticket cluster.Ticket, req cluster.ConfigureRequest) 
 		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	// A request that chooses the rules in force may repeat one that the stores had not heard of.
-	if again := req.ChoosesSeries && req.From.SameRules(&req.To.Series); !again && readsAlike(&req.From.Series, &req.To.Series) {
+	if again := req.ChoosesSeries && req.From.SameRules(&req.To.Series); !again && req.From.ReadsAlike(&req.To.Series) {
 		return none{}, l.changeSettings(ticket, req)
 	}
 	if !l.view().Settings.SameRules(&req.To.Series) {
@@ -32,14 +33,6 @@ func (l *leader) configure(ticket cluster.Ticket, req cluster.ConfigureRequest) 
 		return none{}, err
 	}
 	return none{}, l.awaitStores(l.view().Revision, "the settings have changed, but")
-}
-
-// readsAlike reports whether the next rules store each line that the old ones take, and in the same fields.
-func readsAlike(old, next *cluster.Series) bool {
-	keeps := func(old, next cluster.Names) bool {
-		return slices.Contains(next, cluster.Every) || !slices.ContainsFunc(old, func(name string) bool { return !slices.Contains(next, name) })
-	}
-	return slices.Equal(old.FieldTags, next.FieldTags) && keeps(old.IgnoreTags, next.IgnoreTags) && keeps(old.Measurements, next.Measurements)
 }
 
 // awaitStores waits until most stores of each group with points report a view of some revision or later. Its error begins with the

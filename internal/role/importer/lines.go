@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -12,7 +11,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
 )
@@ -39,7 +37,7 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 	} else if bytes.Count(text, []byte{'\n'}) > MaxPoints {
 		return Staged{}, rpc.Errorf(rpc.Invalid, "a request may have at most %d lines; nothing was stored", MaxPoints)
 	}
-	view, err := s.withCurrentRules()
+	view, err := s.agent.WithCurrentRules()
 	if err != nil {
 		return Staged{}, err
 	}
@@ -84,33 +82,6 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 		}
 	}
 	return result, err
-}
-
-// withCurrentRules returns a view that puts no value under the wrong field. A change of those rules succeeds only once most stores of each
-// group have it, so most of any one group can stand in for control.
-func (s *Service) withCurrentRules() (*cluster.View, error) {
-	const patience = viewTimeout / 3
-	if !s.agent.Overdue() {
-		if view, err := s.agent.Fresh(patience); err == nil {
-			return view, nil
-		}
-	}
-	view, deadline := s.agent.View(), sched.After(s.agent.Runtime, viewTimeout)
-	groups := dataGroups(view)
-	for i, first := 0, int(s.agent.Runtime.Rand()>>33); i < len(groups) && deadline.Left() > 0; i++ {
-		var answers atomic.Int32
-		members := view.Groups[groups[(first+i)%len(groups)]].Members
-		_ = sched.Parallel(s.agent.Runtime, len(members), len(members), func(m int) error {
-			if s.agent.Pull(view.Node(members[m].Node).Addr, patience) == nil {
-				answers.Add(1)
-			}
-			return nil
-		})
-		if 2*int(answers.Load()) > len(members) {
-			return s.agent.View(), nil
-		}
-	}
-	return s.agent.Fresh(viewTimeout)
 }
 
 // confirms reports whether control has the settings by which some lines were read, and cannot have lost later ones in a recovery.

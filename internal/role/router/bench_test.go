@@ -14,14 +14,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/role/router/routertest"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // sink is a cluster that accepts everything at no cost but that of counting it.
 type sink struct{ *routertest.Cluster }
 
-func (sink) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
+func (sink) WriteGroup(_ timeline.GroupID, _ []byte, _ time.Duration, body ...[]byte) ([]byte, error) {
 	answer := batch.Answer{Credit: batch.LeastCredit}
 	for _, bundle := range body {
 		d := varint.Reader{Rest: bundle}

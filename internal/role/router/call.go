@@ -29,7 +29,7 @@ const (
 
 var badReply = &failure{point.Unavailable, "the replicas' answer does not count the points that were sent; the point may or may not be stored"}
 
-// A call is the parcels that go to a group in one message.
+// A call is the parcels that go to a group in one message. All were read by the same rules.
 type call struct {
 	parcels         []*parcel
 	points          [classes]int
@@ -56,7 +56,7 @@ func (l *lane) dispatch() {
 		return
 	}
 	l.router.calls.Add(1)
-	reply, err := l.send(c.deadline-c.start, c.body())
+	reply, err := l.send(c.parcels[0].readBy.named, c.deadline-c.start, c.body())
 	answer, failed := explain(reply, c.points[live]+c.points[backfill]+c.points[late], err)
 	dead := l.end(c, answer, failed, rpc.CodeOf(err))
 	for _, a := range c.answered {
@@ -82,6 +82,9 @@ func (l *lane) fill(c *call) bool {
 	c.deadline = c.start + lastChance
 	for bytes := 0; len(c.parcels) < len(l.parcels) && bytes < callBytes; {
 		p := l.parcels[len(c.parcels)]
+		if p.readBy != l.parcels[0].readBy {
+			break
+		}
 		c.parcels = append(c.parcels, p)
 		c.points[p.class] += len(p.lines)
 		c.deadline = max(c.deadline, p.request.deadline-callMargin)
@@ -200,7 +203,7 @@ func (c *call) settle(outcomes []byte, failed *failure) {
 func (l *lane) probe() {
 	r := l.router
 	try := func(timeout time.Duration) {
-		if _, err := l.send(timeout, nil); rpc.CodeOf(err) != rpc.Unavailable {
+		if _, err := l.send(nil, timeout, nil); rpc.CodeOf(err) != rpc.Unavailable {
 			l.down.Store(nil)
 		}
 	}

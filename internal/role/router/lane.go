@@ -22,7 +22,7 @@ const fullLane, leastPressing = 96 << 10, 4 << 10
 type lane struct {
 	router *Router
 	// send makes one call, and returns an encoded batch.Answer.
-	send func(timeout time.Duration, bundles [][]byte) ([]byte, error)
+	send func(rules []byte, timeout time.Duration, bundles [][]byte) ([]byte, error)
 	// down is why the group is taken for dead, or nil. Parcels are then refused at once.
 	down atomic.Pointer[failure]
 
@@ -49,7 +49,7 @@ type lane struct {
 	keptFor    int // the beats for which it stays in use if it is empty, or 0 if it is not in use
 }
 
-func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), credit int) *lane {
+func (r *Router) newLane(send func([]byte, time.Duration, [][]byte) ([]byte, error), credit int) *lane {
 	l := &lane{router: r, send: send, pace: 1}
 	l.credit.Store(int64(credit))
 	l.ramp.points.Store(rampFoot)

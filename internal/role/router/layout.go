@@ -8,7 +8,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // layout is what the router derives from one timeline. It never changes.
@@ -82,8 +81,8 @@ func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 }
 
 func (r *Router) newRoute(to route, credit int) *lane {
-	return r.newLane(func(timeout time.Duration, bundles [][]byte) ([]byte, error) {
-		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, bundles...)
+	return r.newLane(func(rules []byte, timeout time.Duration, bundles [][]byte) ([]byte, error) {
+		return r.agent.WriteGroup(to.group(), rules, timeout, bundles...)
 	}, credit)
 }
 

@@ -33,6 +33,7 @@ type parcel struct {
 
 	router  *Router
 	request *request // nil once the request has given up on it
+	readBy  *rules
 	class   class
 	place   place // in the lane's line
 	size    int   // its bytes in memory
@@ -76,7 +77,7 @@ func (p *parcel) close() {
 
 // seal makes a closed parcel a part of a request, and counts its memory.
 func (p *parcel) seal(q *request, c class) {
-	p.router, p.request, p.class = q.router, q, c
+	p.router, p.request, p.readBy, p.class = q.router, q, q.readBy, c
 	p.size = len(*p.buffer) + lineBytes*cap(p.lines) + parcelOverhead
 	p.router.points.used.Add(int64(p.size))
 }

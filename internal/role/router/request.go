@@ -21,7 +21,7 @@ type request struct {
 	unit    time.Duration
 	points  int               // lines that are neither blank nor comments
 	unsure  heldPoints        // points that wait for a newer view
-	readBy  *cluster.Series   // the settings by which the lines were parsed
+	readBy  *rules            // by which the lines were parsed
 	ruledBy *cluster.Settings // the settings, if they have refused a line
 
 	mu       sync.Mutex

@@ -52,7 +52,7 @@ var (
 		point.Conflict:     {point.Conflict, "the meter already has another value at that timestamp, and the first value stands, or an edit has replaced or erased it"},
 		point.TooOld:       {point.TooOld, "the replicas have closed that time; an earlier attempt may have been stored"},
 		point.Future:       {point.Future, "the replicas take the timestamp to be in the future"},
-		point.SchemeUnsure: {point.SchemeUnsure, "the replicas are not yet sure of the scheme at that timestamp"},
+		point.SchemeUnsure: {point.SchemeUnsure, "the replicas are not yet sure of the scheme at that timestamp, or have other settings for fields, tags or measurements than this router"},
 		point.Unavailable:  {point.Unavailable, "the replicas cannot store the point now, as just after a change of leader, or when its meter is new and their store has as many meters as its memory allows; it may or may not be stored"},
 		point.Overloaded:   {point.Overloaded, "the replicas have more to do than they can"},
 	}

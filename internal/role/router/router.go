@@ -37,9 +37,9 @@ type Agent interface {
 	NextHorizon() int64
 	// Bear notes that a point waits for the horizon to pass its timestamp. Control hears of it with the next Fresh.
 	Bear(stamp int64)
-	// CallGroup calls the group's leader, and retries across changes of leader until the timeout. It keeps
-	// no reference to the body.
-	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
+	// WriteGroup sends the group's leader some points, with the rules by which they were read, and retries across changes of leader
+	// until the timeout. It keeps no reference to the bundles.
+	WriteGroup(group timeline.GroupID, rules []byte, timeout time.Duration, bundles ...[]byte) ([]byte, error)
 	// Learn tells control of names that the router has met.
 	Learn(seen cluster.Sighting, timeout time.Duration) error
 	// Claim offers the stores a name for the first measurement, and returns the one that they agree on.

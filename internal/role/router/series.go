@@ -45,6 +45,7 @@ type seriesState struct {
 	awakeUntil     atomic.Int64 // likewise; until then it has not been paused for long
 	askedInVain    atomic.Int64 // the horizon, or the furthest pledge, at which control last failed to answer catchUp
 	reporting      atomic.Bool
+	lastRules      atomic.Pointer[rules]
 	agreed         atomic.Pointer[string] // the first measurement, if the stores have named it and control has yet to
 	invalid        [lineproto.Faults]atomic.Int64
 }
@@ -63,6 +64,27 @@ func (r *Router) settingsOf(view *cluster.View) *cluster.Settings {
 	settings := view.Settings
 	settings.Measurements = cluster.Names{*name}
 	return &settings
+}
+
+// rules are the settings for tags and measurements by which some lines were read. A router cannot always know that they are outdated,
+// so its calls name them, for the leaders to judge.
+type rules struct {
+	cluster.Series
+	named []byte // nil under a format whose calls name none
+}
+
+// rulesOf returns the same pointer for as long as the rules stay the same.
+func (r *Router) rulesOf(settings *cluster.Settings, format cluster.Format) *rules {
+	names := format >= cluster.FormatNamedRules
+	if last := r.series.lastRules.Load(); last != nil && last.SameRules(&settings.Series) && names == (last.named != nil) {
+		return last
+	}
+	next := &rules{Series: settings.Series}
+	if names {
+		next.named = next.AppendRules(nil)
+	}
+	r.series.lastRules.Store(next)
+	return next
 }
 
 // claimAtStores names the first measurement without control, and tells control of it once that is back.

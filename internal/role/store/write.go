@@ -35,6 +35,7 @@ type write struct {
 	replica *consensus.Replica
 	machine *machine
 	body    []byte // the bundles of sheets
+	rules   []byte // by which the router read their lines, or nil
 	points  *sheet.Call
 	// If someLate is set, the points below lateBelow are late. allLate is set if there are no others.
 	lateBelow         int64
@@ -92,7 +93,7 @@ func (s *Store) decode(w *write) error {
 	if m == nil {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
-	w.replica, w.machine = r, m
+	w.replica, w.machine, w.rules = r, m, groupcall.Rules(w.request.Body)
 	return w.read(body)
 }
 
@@ -248,7 +249,7 @@ func (w *write) send(answer []byte, err error) {
 // though its copy of the timeline is as good as anyone's.
 func (s *Store) awaitView(w *write) (err error) {
 	view := s.agent.View()
-	if view.Timeline.Partition(timeline.PartitionID(w.points.Partitions[w.placed])) == nil || w.hasNewField(view) {
+	if view.Timeline.Partition(timeline.PartitionID(w.points.Partitions[w.placed])) == nil || w.checkSettings(view) != nil {
 		s.rt.Go(func() { _ = s.agent.Pull(w.request.From, viewWait) })
 	}
 	s.agent.Await(viewWait, func(view *cluster.View) bool {
@@ -261,17 +262,25 @@ func (s *Store) awaitView(w *write) (err error) {
 var (
 	errUnsure   = rpc.Errorf(rpc.Unsure, "the group's leader is not yet sure of the scheme at a point's timestamp")
 	errNewField = rpc.Errorf(rpc.Unsure, "the group's leader has not yet heard of a point's field")
+	errRules    = rpc.Errorf(rpc.Unsure, "the group's leader has other settings for tags and measurements than the router")
 )
 
-func (w *write) hasNewField(view *cluster.View) bool {
-	return w.points.Width() > len(view.Settings.Fields)
+// checkSettings fails if a view's settings would not have made these points of the router's lines. Either node may be the one that is behind.
+func (w *write) checkSettings(view *cluster.View) error {
+	switch {
+	case w.points.Width() > len(view.Settings.Fields):
+		return errNewField
+	case w.rules != nil && !view.Settings.Admits(w.rules):
+		return errRules
+	}
+	return nil
 }
 
 // place holds the remaining points against a view, up to the first that fails.
 func (w *write) place(view *cluster.View) error {
 	points, group := w.points, w.replica.Group
-	if w.hasNewField(view) {
-		return errNewField
+	if err := w.checkSettings(view); err != nil {
+		return err
 	}
 	known := plots.Get().(*plotCache)
 	defer plots.Put(known)

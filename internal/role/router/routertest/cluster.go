@@ -174,8 +174,8 @@ func (c *Cluster) Learn(seen cluster.Sighting, _ time.Duration) error {
 	return nil
 }
 
-// CallGroup implements router.Agent.
-func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+// WriteGroup implements router.Agent.
+func (c *Cluster) WriteGroup(group timeline.GroupID, _ []byte, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	var call sheet.Call
 	if err := call.Read(slices.Concat(body...)); err != nil {
 		panic(err)
