@@ -74,6 +74,12 @@ const FormatUnchecked Format = 6
 // FormatVolumes has the requests by which a member of control gets a volume of folded schemes back.
 const FormatVolumes Format = 6
 
+// FormatProbes has the probe in a call for history.
+const FormatProbes Format = 6
+
+// FormatRevocations has the calls by which nodes learn of revocations without control, and say whether they have.
+const FormatRevocations Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

@@ -24,6 +24,8 @@ type HistoryCall struct {
 	After     trail.Position `json:"after"`
 	// The page ends at the first new position after Limit changes.
 	Limit int `json:"limit"`
+	// Probe asks only whether the group could serve the call. The answer has no changes.
+	Probe bool `json:"probe,omitempty"`
 }
 
 // HistoryPage has all of a group's selected changes up to Last, or to the end if that is nil.

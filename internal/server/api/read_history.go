@@ -11,14 +11,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
-const (
-	defaultHistoryPage, maxHistoryPage = 10_000, 50_000
-	historiesAtOnce                    = 4
-)
+const defaultHistoryPage, maxHistoryPage = 10_000, 50_000
 
 // serveHistory answers with a page of what replaces have changed.
 func serveHistory(reader *query.Reader) http.HandlerFunc {
-	return inTurns(historiesAtOnce, func(w http.ResponseWriter, r *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		f := newReadForm(r, nil)
 		p, after := f.chosen(f.time("from"), f.time("to")), f.historyPosition()
 		if p.Limit = f.count("limit", defaultHistoryPage, maxHistoryPage); f.err != nil {
@@ -30,11 +27,15 @@ func serveHistory(reader *query.Reader) http.HandlerFunc {
 			writeReadError(w, err)
 			return
 		}
-		body := f.spellHistory(h)
+		defer h.Close()
+		out := newSender(f.ctx, w)
+		defer out.release()
 		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-		_, _ = w.Write(body) // The client has gone.
-	})
+		kept := out.bytes
+		out.bytes = f.spellHistory(h)
+		out.finish(true)
+		out.bytes = kept // The next answer needs no buffer so large.
+	}
 }
 
 // historyPosition reads the parameter after, which is a time in nanoseconds, a colon and a meter.

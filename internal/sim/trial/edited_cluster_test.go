@@ -193,7 +193,7 @@ func askHistory(reader *query.Reader, asked editors.Question) (whole editors.Ans
 		page, err := reader.History(ctx, q, after)
 		if err != nil {
 			return whole, warned, err
-		} else if page.Lost != nil {
+		} else if page.Close(); page.Lost != nil {
 			return whole, warned, page.Lost
 		}
 		whole.Revisions, warned = append(whole.Revisions, revisionsOf(page.Changes)...), warned || len(page.Warnings) > 0

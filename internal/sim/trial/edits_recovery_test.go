@@ -48,6 +48,7 @@ func (p *poster) keepsHistory() {
 		if err != nil {
 			return err
 		}
+		defer page.Close()
 		found := map[int64][][2]float64{}
 		for _, c := range page.Changes {
 			load, old := c.Fields[0], 0.0

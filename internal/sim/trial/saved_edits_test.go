@@ -122,6 +122,7 @@ func checkSavedHistory(h *host) error {
 	if err != nil {
 		return err
 	}
+	defer page.Close()
 	warned := slices.ContainsFunc(page.Warnings, func(warning string) bool { return strings.Contains(warning, "kept no old values") })
 	if warned == (len(page.Changes) > 0) {
 		return fmt.Errorf("the history is %+v", page)
