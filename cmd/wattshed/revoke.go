@@ -9,12 +9,14 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
 func newRevokeCommand() *cobra.Command {
@@ -58,7 +60,7 @@ func newRevokeCommand() *cobra.Command {
 	return cmd
 }
 
-func revoke(ctx context.Context, conn connection, request cluster.RevokeRequest) (done cluster.Revoked, _ error) {
+func revoke(ctx context.Context, conn connection, request cluster.RevokeRequest) (done api.Revoked, _ error) {
 	c, err := conn.openToManage()
 	if err != nil {
 		return done, err
@@ -95,7 +97,7 @@ func otherControlURLs(ctx context.Context, conn connection, hosts []string) (url
 	return urls
 }
 
-func describeRevoked(out io.Writer, request cluster.RevokeRequest, done cluster.Revoked) {
+func describeRevoked(out io.Writer, request cluster.RevokeRequest, done api.Revoked) {
 	for _, name := range done.Tokens {
 		fmt.Fprintf(out, "Token %s is revoked.\n", name)
 	}
@@ -111,5 +113,13 @@ func describeRevoked(out io.Writer, request cluster.RevokeRequest, done cluster.
 	}
 	for _, host := range done.Unmatched {
 		fmt.Fprintf(out, "The certificates of %s are revoked, but no node has joined with one. A host's name is that of its folder in hosts/.\n", host)
+	}
+	describeUnreached(out, done.Unreached)
+}
+
+func describeUnreached(out io.Writer, nodes []string) {
+	if len(nodes) > 0 {
+		fmt.Fprintf(out, "The revocation may not have reached %s. A node that runs learns of it from control or, through any store, from the cold store. "+
+			"Stop one that clients can reach and that reaches neither.\n", strings.Join(nodes, ", "))
 	}
 }

@@ -32,7 +32,7 @@ func (unjoined) History(*timeline.Timeline, int64, int64) (timeline.Volume, erro
 
 func TestANodeThatHasNotJoinedListsNothing(t *testing.T) {
 	mux := http.NewServeMux()
-	for _, route := range append(LayoutRoutes(unjoined{}), TokenRoutes(unjoined{})...) {
+	for _, route := range append(LayoutRoutes(unjoined{}), TokenRoutes(unjoined{}, nil)...) {
 		mux.Handle(route.Pattern, route.Handler)
 	}
 	for _, path := range []string{"/v1/schemes", "/v1/partitions", "/v1/tokens"} {

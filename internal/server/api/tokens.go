@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
@@ -50,11 +51,26 @@ type TokenList struct {
 	Tokens []TokenInfo `json:"tokens"`
 }
 
-type tokens struct{ control Control }
+// RevokedToken and Revoked answer revocations. Unreached names the nodes that have not said that they know of one.
+type (
+	RevokedToken struct {
+		Name      string   `json:"name"`
+		Unreached []string `json:"unreached,omitempty"`
+	}
+	Revoked struct {
+		cluster.Revoked
+		Unreached []string `json:"unreached,omitempty"`
+	}
+)
+
+type tokens struct {
+	control Control
+	peers   *rpc.Endpoint
+}
 
 // TokenRoutes list, grant and revoke the clients' tokens, and revoke hosts.
-func TokenRoutes(control Control) []Route {
-	t := tokens{control}
+func TokenRoutes(control Control, peers *rpc.Endpoint) []Route {
+	t := tokens{control, peers}
 	return []Route{
 		{"GET /v1/access", auth.Read, answerJSON(http.StatusOK, ownAccess)},
 		{"GET /v1/tokens", auth.Admin, answerJSON(http.StatusOK, t.list)},
@@ -107,7 +123,29 @@ func (t tokens) grant(r *http.Request) (any, error) {
 
 func (t tokens) revoke(r *http.Request) (any, error) {
 	name := r.PathValue("name")
-	return map[string]string{"name": name}, adminOf(t.control, r).Token(cluster.TokenRequest{Token: cluster.Token{Name: name}, Revoke: true})
+	if err := adminOf(t.control, r).Token(cluster.TokenRequest{Token: cluster.Token{Name: name}, Revoke: true}); err != nil {
+		return nil, err
+	}
+	return RevokedToken{name, t.unreached(nil)}, nil
+}
+
+// unreached waits briefly until every node but some has all that control has committed, and names those that have not said so.
+func (t tokens) unreached(spared []string) []string {
+	const patience, atOnce = 3 * time.Second, 256
+	view, unconfirmed := t.control.Fresh(patience)
+	nodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Retired || slices.Contains(spared, n.Name) })
+	names := make([]string, len(nodes))
+	_ = sched.Parallel(sched.Real{}, len(nodes), atOnce, func(i int) error {
+		reached := !nodes[i].Down && unconfirmed == nil
+		if reached && view.Format >= cluster.FormatRevocations {
+			reached, _ = rpc.AskJSON[bool](t.peers, view.Callee(&nodes[i]), rpc.KindReached, patience, view.Revision) // Silence is a no.
+		}
+		if !reached {
+			names[i] = nodes[i].Name
+		}
+		return nil
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 func fitsNanoseconds(t time.Time) bool { return t.Unix() > 0 && time.Unix(0, t.UnixNano()).Equal(t) }
@@ -133,5 +171,9 @@ func (t tokens) shutOut(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	return adminOf(t.control, r).Revoke(request)
+	done, err := adminOf(t.control, r).Revoke(request)
+	if err != nil {
+		return nil, err
+	}
+	return Revoked{done, t.unreached(done.Nodes)}, nil
 }

@@ -73,7 +73,7 @@ func (p *process) vet(certificate *x509.Certificate) (*rpc.Sender, error) {
 		return nil, fmt.Errorf("the certificate of %s carries no role of a node", sender.Host)
 	case time.Now().After(holder.NotAfter):
 		return nil, fmt.Errorf("the certificate of %s has expired", sender.Host)
-	case holder.Issued() < p.agent.RevokedBefore(sender.Host):
+	case holder.Issued() < p.revokedBefore(sender.Host):
 		return nil, fmt.Errorf("the certificate of %s is revoked", sender.Host)
 	}
 	return sender, nil

@@ -57,7 +57,7 @@ func (p *process) vetColdStore(certificate *x509.Certificate) error {
 	}
 	<-p.viewRead
 	holder := auth.Holder{Certificate: certificate}
-	if holder.Issued() < p.agent.RevokedBefore(holder.Host()) {
+	if holder.Issued() < p.revokedBefore(holder.Host()) {
 		return fmt.Errorf("the certificate of %s is revoked", holder.Host())
 	}
 	return holder.Allows(auth.ColdStoreRole)

@@ -90,8 +90,9 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	if n.Store != nil {
 		go keepReserve(config.ReserveBytes, n.Host.Scheduler)
 	}
-	p.agent, p.guard.Tokens = n.Agent, tokensOf(n.Agent)
+	p.agent, p.guard.Tokens = n.Agent, p.lookUpToken
 	close(p.viewRead)
+	p.followRevocations(ctx)
 	if n.Store != nil {
 		rpc.HandleJSON(n.Agent.Endpoint, rpc.KindBucket, p.prepareBucket)
 		p.serveExports(n)
@@ -163,7 +164,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	p.collect(func(m metrics) { admissionMetrics(m, n.Agent.Scheduler, n.Agent.Memory) })
 	ready := func() error { return cmp.Or(door.ready(), n.Ready()) }
 	routes := slices.Concat(api.ProcessRoutes(ready, p.registry),
-		api.StatusRoutes(n.Status, n.Agent.View), api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
+		api.StatusRoutes(n.Status, n.Agent.View), api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent, n.Agent.Endpoint), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
 		api.LoadRoutes(n.Agent.Load), api.ExportRoutes(n.Agent), p.queries.Track(api.LabelRoutes(n.Agent)), api.TicketRoutes(n.Agent),
 		api.EditRoutes(n.Edits), api.BackupRoutes(n.Agent, n.Agent), api.ManageRoutes(n.Agent), api.QueryRoutes(n.Agent))
 	if slices.Contains(roles, cluster.Control) {

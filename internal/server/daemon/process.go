@@ -64,6 +64,7 @@ type process struct {
 	// agent and the revocations known.
 	viewRead      chan struct{}
 	agent         *member.Agent
+	hearsay       hearsay
 	queries       api.Queries
 	reader        *query.Reader // see readerOf
 	proving       sync.Mutex    // its trials of a bucket share one object

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
@@ -21,11 +20,15 @@ const (
 	unended                   // this node's clock is past the expiry, but control's clocks may not be
 	ending                    // control's clocks are past it too, but may have only just jumped
 	ended                     // the live time is past it, or the token is unknown
+	revoked                   // this node has learned so without control
 )
 
-func grantOf(view *cluster.View, hash auth.Hash) (auth.Grant, validity) {
+func (p *process) grantOf(view *cluster.View, hash auth.Hash) (auth.Grant, validity) {
 	for i := range view.Tokens {
 		if token := &view.Tokens[i]; token.Hash == hash {
+			if p.hearsay.revokes(token) {
+				return auth.Grant{}, revoked
+			}
 			return auth.Grant{Name: token.Name, Rights: auth.Rights(token.Scope)}, validityOf(token.Expires, view.Clock)
 		}
 	}
@@ -49,7 +52,7 @@ func validityOf(expires int64, clock cluster.Clock) validity {
 func (p *process) knownTokens(worst validity) auth.Guard {
 	known := p.guard
 	known.Tokens = func(hash auth.Hash) (auth.Grant, bool) {
-		if grant, validity := grantOf(p.agent.View(), hash); validity <= worst {
+		if grant, validity := p.grantOf(p.agent.View(), hash); validity <= worst {
 			return grant, false
 		}
 		return auth.Grant{}, false
@@ -57,18 +60,16 @@ func (p *process) knownTokens(worst validity) auth.Guard {
 	return known
 }
 
-// tokensOf asks control before it calls a token unknown or expired, so that a new token works on every node at
+// lookUpToken asks control before it calls a token unknown or expired, so that a new token works on every node at
 // once. The agent batches those calls, so a flood of wrong tokens costs control one call at a time.
-func tokensOf(agent *member.Agent) auth.Tokens {
-	return func(hash auth.Hash) (auth.Grant, bool) {
-		if grant, validity := grantOf(agent.View(), hash); validity == undoubted {
-			return grant, true
-		}
-		view, err := agent.Fresh(tokenTimeout)
-		grant, validity := grantOf(view, hash)
-		if validity == undoubted || validity == unended && err == nil {
-			return grant, true
-		}
-		return auth.Grant{}, err == nil && validity == ended
+func (p *process) lookUpToken(hash auth.Hash) (auth.Grant, bool) {
+	if grant, validity := p.grantOf(p.agent.View(), hash); validity == undoubted || validity == revoked {
+		return grant, true
 	}
+	view, err := p.agent.Fresh(tokenTimeout)
+	grant, validity := p.grantOf(view, hash)
+	if validity == undoubted || validity == unended && err == nil {
+		return grant, true
+	}
+	return auth.Grant{}, err == nil && validity >= ended
 }
