@@ -83,7 +83,7 @@ func TestDeltasMayBeWiderThanTheirColumn(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := fmt.Sprint(readAll(file, time.UTC))
-	for i := range 40 {
+	for i := range 300 {
 		if want := fmt.Sprintf(`"%d" 2026-07-01T10:00:00Z [{load %d}]`, 1_000_000_000+i*i*7919*104729%3_000_000_000, i); !strings.Contains(got, want) {
 			t.Fatalf("%s is not in %s", want, got)
 		}
