@@ -84,6 +84,10 @@ func (c *checker) mayConflict(change *Change, line Line, p *point) bool {
 	cold := change.Kind != Write && c.mayBeAsOld(line.Time, c.HotRetention, change.End)
 	if change.Kind == Replace {
 		partial := slices.ContainsFunc(sent[:], func(d Digits) bool { return slices.Contains(d[:], 0) })
+		// A bucket that expires between two requests of a piece is also given only in part.
+		partial = partial || slices.ContainsFunc(change.Lines, func(other Line) bool {
+			return other.Outcome == "too_old" && other.Meter == line.Meter && c.bucketOf(other.Time) == c.bucketOf(line.Time)
+		})
 		return cold && partial || slices.ContainsFunc(p.fields[0], (*version).floats)
 	}
 	for field, digit := range line.Digits {

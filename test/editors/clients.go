@@ -130,7 +130,9 @@ func judge(lines []Line, refused []Refusal, otherwise string) (final bool) {
 		l := &lines[i]
 		l.Outcome = otherwise
 		for _, r := range refused {
-			if r.Meter == "" && r.Lines == nil || slices.Contains(r.Lines, i+1) || r.Meter == l.Meter && r.Time <= l.Time && l.Time < r.End {
+			// A commit names whole buckets, but does not speak of a line that was too old to be staged.
+			ofItsBucket := l.Outcome != "too_old" && r.Meter == l.Meter && r.Time <= l.Time && l.Time < r.End
+			if r.Meter == "" && r.Lines == nil || slices.Contains(r.Lines, i+1) || ofItsBucket {
 				if l.Outcome = r.Reason; r.Retryable {
 					l.Outcome, final = Unknown, false
 				}

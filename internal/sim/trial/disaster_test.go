@@ -61,15 +61,15 @@ func (d *disaster) owedBefore() time.Duration {
 
 func (d *disaster) owes(e *entry) bool { return d.claimed == nil || d.claimed(e) }
 
-// outlastsDrill reports whether a plan rests on a manifest from after the last drill, and so restores the original. The times in
-// manifests cannot tell that, since the clocks of either history may have been wrong.
-func (d *disaster) outlastsDrill(plan *backup.Plan) bool {
+// afterDrill counts the groups that a plan takes from a manifest that came after the last drill, and so from the original. The times in
+// the manifests cannot show that, since clocks may have been wrong. A group in which the drill put none is the original's in either plan.
+func (d *disaster) afterDrill(plan *backup.Plan) (groups int) {
 	for _, origin := range plan.Origins {
 		if d.drilledManifests[origin.Manifest] == nil {
-			return true
+			groups++
 		}
 	}
-	return false
+	return groups
 }
 
 func (t *trial) foreseeDisaster() {
@@ -391,8 +391,11 @@ func (t *trial) planRestore(source *sim.Bucket, site uint64) *backup.Plan {
 	if doubt, ok := errors.AsType[*backup.ChoiceError](err); ok && doubt.AsOf != nil && (t.disaster.kind == keptBackup && t.hadWrongClocks() || drilled && !t.moving) {
 		t.counts["restores of a chosen time"]++
 		plan, err = tier.PlanRestore(sourceURL, "", doubt.AsOf[0])
-		if err == nil && t.disaster.kind == keptBucket && !t.disaster.outlastsDrill(plan) {
-			plan, err = tier.PlanRestore(sourceURL, "", doubt.AsOf[1]) // The drill's clocks were ahead.
+		if err == nil && t.disaster.kind == keptBucket {
+			other, otherErr := tier.PlanRestore(sourceURL, "", doubt.AsOf[1])
+			if first := t.disaster.afterDrill(plan); first == 0 || otherErr == nil && t.disaster.afterDrill(other) > first {
+				plan, err = other, otherErr // The drill's clocks were ahead.
+			}
 		}
 	}
 	if lately && !t.moving && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
