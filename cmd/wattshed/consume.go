@@ -24,8 +24,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
-// consumeRetry is how long a write fails before the consumer logs the cause.
-const consumeRetry = 10 * time.Second
+// consumeRetry is how long a write may fail before the partitions that share it go on apart.
+const consumeRetry = time.Second
 
 func newConsumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -76,7 +76,7 @@ func newConsumeCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--metrics: %w", err)
 			}
-			server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: consumeRetry}
+			server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: 10 * time.Second}
 			defer server.Close()
 			go func() { _ = server.Serve(listener) }() // It ends only when it is closed.
 		}

@@ -16,11 +16,12 @@ const batchBytes = 1 << 20
 // batchHead is a comment, which keeps a first record that looks compressed from getting the whole request refused.
 const batchHead = "#\n"
 
-// A batch is whole records of one partition, as the lines of one request.
+// A batch is whole records, as the lines of one request.
 type batch struct {
 	// json is nil if records hold line protocol.
-	json    *jsonreading.Converter
-	records []*kgo.Record
+	json      *jsonreading.Converter
+	precision client.Precision
+	records   []*kgo.Record
 	// body has so many lines, and ends has the number of each record's last.
 	body  []byte
 	lines int
@@ -39,14 +40,10 @@ type refusal struct {
 	vague bool
 }
 
-// fill makes the batch of the first records, and returns the rest.
-func (b *batch) fill(records []*kgo.Record) (rest []*kgo.Record) {
+func (b *batch) fill(records []*kgo.Record) {
 	b.body, b.lines = append(b.body[:0], batchHead...), 1
 	b.ends, b.refused = b.ends[:0], b.refused[:0]
 	for _, r := range records {
-		if len(b.body) >= batchBytes {
-			break
-		}
 		start := len(b.body)
 		switch {
 		case r.Attrs.IsControl():
@@ -61,8 +58,17 @@ func (b *batch) fill(records []*kgo.Record) (rest []*kgo.Record) {
 		b.lines += bytes.Count(b.body[start:], []byte{'\n'})
 		b.ends = append(b.ends, b.lines)
 	}
-	b.records = records[:len(b.ends)]
-	return records[len(b.ends):]
+	b.records = records
+}
+
+// partitionsOf returns those from which some lines came.
+func (b *batch) partitionsOf(lines []int) map[int32]bool {
+	partitions := map[int32]bool{}
+	for _, line := range lines {
+		i, _ := slices.BinarySearch(b.ends, line)
+		partitions[b.records[i].Partition] = true
+	}
+	return partitions
 }
 
 func withoutMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }

@@ -44,7 +44,7 @@ type Config struct {
 	// AcceptLoss lets a partition whose offset is gone go on from its oldest record.
 	AcceptLoss bool
 
-	// API must give up on a write after some seconds. The consumer logs the cause, and tries again.
+	// API must give up on a write after about a second, since other partitions share its request. The consumer tries again.
 	API *client.Client
 	// JSON is set if records hold that, and not line protocol.
 	JSON      bool
@@ -63,8 +63,8 @@ type consumer struct {
 	// hasTopicID is set if the brokers can tell the topic from a later one of its name, as they do from Kafka 2.8 on.
 	hasTopicID bool
 	names      atomic.Pointer[clusterNames] // only for JSON
-	// A request takes one of firstTurns, or one of repeatTurns once it has failed. So lines that wait hold up no other partition.
-	firstTurns, repeatTurns chan struct{}
+	// repeatTurns bounds the requests of the partitions that wait.
+	repeatTurns chan struct{}
 	*progress
 }
 
@@ -77,7 +77,7 @@ type clusterNames struct {
 // whatever needs an operator.
 func Run(ctx context.Context, config Config) error {
 	c := &consumer{Config: config, progress: newProgress(config.Metrics)}
-	c.firstTurns, c.repeatTurns = make(chan struct{}, c.Parallel), make(chan struct{}, c.Parallel)
+	c.repeatTurns = make(chan struct{}, c.Parallel)
 	err := c.prepare(ctx)
 	if err == nil {
 		err = c.consume(ctx)
@@ -174,10 +174,21 @@ func (c *consumer) consume(ctx context.Context) (err error) {
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
-	running.Go(func() { stop(c.report(ctx)) })
+	start := func(task func() error) {
+		running.Go(func() {
+			if err := task(); err != nil {
+				stop(err)
+			}
+		})
+	}
+	queues := newLanes(ctx, c.kafka, c.Topic)
+	for range c.Parallel {
+		start(func() error { return c.carry(ctx, queues, start) })
+	}
+	start(func() error { return c.report(ctx) })
 	running.Go(func() { c.followNames(ctx) })
 	c.Log.Info("consuming", "topic", c.Topic, "group", c.Group)
-	stop(c.deal(ctx, &lanes{kafka: c.kafka, start: func(job func()) { running.Go(job) }, carry: func(lane <-chan []*kgo.Record) { stop(c.carry(ctx, lane)) }}))
+	stop(c.deal(ctx, queues))
 
 	// Some calls of the library outlast their contexts while the brokers hang. To abandon them loses nothing, as a kill does not.
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)

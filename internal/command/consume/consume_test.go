@@ -39,9 +39,10 @@ func TestOnlyLinesWithNoOutcomeAreSentAgain(t *testing.T) {
 	}))
 	defer router.Close()
 	c := &consumer{Config: Config{API: must(client.New(client.Config{URLs: []string{router.URL}, RetryFor: -1}))}, progress: newProgress(nil)}
-	var b batch
+	b := batch{precision: client.Seconds}
 	b.fill([]*kgo.Record{kgo.StringRecord("stored\nbad"), kgo.StringRecord("waits")})
-	if c.store(t.Context(), &b, client.Seconds) == nil || c.store(t.Context(), &b, client.Seconds) != nil || strings.TrimSpace(bodies[1]) != "waits" {
+	_, first := c.store(t.Context(), &b)
+	if _, second := c.store(t.Context(), &b); first == nil || second != nil || strings.TrimSpace(bodies[1]) != "waits" {
 		t.Fatalf("the requests were %q", bodies)
 	}
 	var got []string

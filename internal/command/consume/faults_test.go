@@ -75,7 +75,7 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 			if bad = append(bad, fmt.Sprint(i+1)); detail == "" {
 				detail = fmt.Sprintf("line %d, at %.20q: it is bad", i+1, line)
 			}
-		case line != "" && line != "#":
+		case line != "" && line[0] != '#':
 			r.stored = append(r.stored, line)
 		}
 	}
@@ -134,14 +134,36 @@ func (r *rig) awaitCommitted(partition int32, offset int64) {
 	r.await("the commit", func() bool { return r.committed(partition) == offset })
 }
 
+// padding is a comment, of which a few fill a lane.
+var padding = "#" + strings.Repeat("x", 900_000)
+
+func TestPartitionsThatWaitHoldABoundedShareOfTheirBacklog(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	kafka := must(kgo.NewClient())
+	defer kafka.Close()
+	l, value := newLanes(ctx, kafka, "meters"), make([]byte, laneBytes/2)
+	poll := func(partition int32) {
+		records := []*kgo.Record{{Partition: partition, Value: value}}
+		l.deal(ctx, kgo.Fetches{{Topics: []kgo.FetchTopic{{Partitions: []kgo.FetchPartition{{Partition: partition, Records: records}}}}}})
+	}
+	polls := 0
+	for time.AfterFunc(time.Second, cancel); ctx.Err() == nil && polls < 1000; polls++ {
+		poll(int32(polls))
+	}
+	if l.bytes > heldBytes+laneBytes {
+		t.Errorf("%d polls have left %d bytes in the lanes", polls, l.bytes)
+	}
+}
+
 func TestALineThatWaitsHoldsUpOnlyItsPartition(t *testing.T) {
 	r := newRig(t)
-	r.start()
 	r.publish(0, "waits")
+	r.start()
 	var want []string
 	for i := range 6 {
 		want = append(want, fmt.Sprint(i))
-		r.publish(0, "behind")
+		r.publish(0, slices.Repeat([]string{padding}, 20)...)
 		r.publish(1, want[i])
 		r.await("the other partition's line", func() bool { return slices.Equal(r.stored, want) })
 	}
@@ -159,7 +181,7 @@ func TestAPausedPartitionGoesOnInOrder(t *testing.T) {
 	r.mu.Lock() // The router hangs.
 	for i := range 8 {
 		want = append(want, fmt.Sprint(i))
-		r.publish(0, fmt.Sprint(i))
+		r.publish(0, fmt.Sprint(i), padding, padding, padding)
 		time.Sleep(lanePatience / 2)
 	}
 	r.mu.Unlock()

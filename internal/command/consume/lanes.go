@@ -2,70 +2,133 @@ package consume
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// lanePatience is how long the one poll waits for full lanes, before their partitions are paused. A pause costs the records that
-// were fetched ahead, so it is not for a lane that is only busy.
-const lanePatience = 200 * time.Millisecond
+const (
+	// No poll begins while the lanes hold heldBytes, and none brings more of a partition whose lane holds laneBytes.
+	heldBytes, laneBytes = 64 << 20, 8 << 20
+	// recordBytes is the memory that a record takes beside its value.
+	recordBytes = 200
+	// lanePatience is how long the one poll waits for full lanes, before their partitions are paused. A pause costs the records that
+	// were fetched ahead, so it is not for a lane that is only busy.
+	lanePatience = 200 * time.Millisecond
+)
 
-// lanes gives each partition a queue and a task of its own.
+// lanes gives each partition a queue of its own. One task at a time has the first records of each, so they are settled in order.
 type lanes struct {
 	kafka *kgo.Client
-	start func(job func())
-	carry func(lane <-chan []*kgo.Record)
-	open  map[int32]chan []*kgo.Record
+	topic string
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	all     map[int32]*lane
+	ready   []*lane // those that have records and are not taken, in their turn
+	bytes   int
 }
 
-func (l *lanes) of(partition int32) chan []*kgo.Record {
-	if l.open == nil {
-		l.open = map[int32]chan []*kgo.Record{}
-	}
-	if l.open[partition] == nil {
-		lane := make(chan []*kgo.Record, 1)
-		l.open[partition] = lane
-		l.start(func() { l.carry(lane) })
-	}
-	return l.open[partition]
+type lane struct {
+	records       []*kgo.Record
+	bytes         int // of those, and of the ones that are taken
+	taken, paused bool
 }
 
-// deal queues the records of one poll. No poll brings more of a partition until these are in its lane, so they stay in order.
+func newLanes(ctx context.Context, kafka *kgo.Client, topic string) *lanes {
+	l := &lanes{kafka: kafka, topic: topic, all: map[int32]*lane{}}
+	l.changed = sync.NewCond(&l.mu)
+	context.AfterFunc(ctx, l.wake)
+	return l
+}
+
+func (l *lanes) wake() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.changed.Broadcast()
+}
+
+func sizeOf(records []*kgo.Record) (bytes int) {
+	for _, r := range records {
+		bytes += recordBytes + len(r.Value)
+	}
+	return bytes
+}
+
+// deal queues the records of one poll, and waits until there is room for another.
 func (l *lanes) deal(ctx context.Context, fetches kgo.Fetches) {
-	var partitions []int32
-	shares := map[int32][]*kgo.Record{}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
-		if len(p.Records) > 0 && shares[p.Partition] == nil {
-			partitions = append(partitions, p.Partition)
+		if l.all[p.Partition] == nil {
+			l.all[p.Partition] = new(lane)
 		}
-		shares[p.Partition] = append(shares[p.Partition], p.Records...)
+		to, size := l.all[p.Partition], sizeOf(p.Records)
+		if size > 0 && len(to.records) == 0 && !to.taken {
+			l.ready = append(l.ready, to)
+		}
+		to.records, to.bytes, l.bytes = append(to.records, p.Records...), to.bytes+size, l.bytes+size
 	})
+	l.changed.Broadcast()
 	patience, cancel := context.WithTimeout(ctx, lanePatience)
 	defer cancel()
-	for _, partition := range partitions {
-		lane, share := l.of(partition), shares[partition]
-		if len(lane) < cap(lane) {
-			lane <- share
-			continue
-		}
-		select {
-		case lane <- share:
-		case <-patience.Done():
-			l.pauseFor(ctx, lane, share)
-		}
+	defer context.AfterFunc(patience, l.wake)()
+	for ctx.Err() == nil && (l.bytes >= heldBytes || patience.Err() == nil && len(l.full()) > 0) {
+		l.changed.Wait()
+	}
+	for _, partition := range l.full() {
+		l.all[partition].paused = true
+		l.kafka.PauseFetchPartitions(map[string][]int32{l.topic: {partition}})
 	}
 }
 
-// pauseFor fetches no more of a partition until its lane has taken some records.
-func (l *lanes) pauseFor(ctx context.Context, lane chan<- []*kgo.Record, records []*kgo.Record) {
-	partition := map[string][]int32{records[0].Topic: {records[0].Partition}}
-	l.kafka.PauseFetchPartitions(partition)
-	l.start(func() {
-		select {
-		case lane <- records:
-			l.kafka.ResumeFetchPartitions(partition)
-		case <-ctx.Done():
+// full returns the partitions that have no room, and are not paused.
+func (l *lanes) full() (partitions []int32) {
+	for partition, lane := range l.all {
+		if lane.bytes >= laneBytes && !lane.paused {
+			partitions = append(partitions, partition)
 		}
-	})
+	}
+	return partitions
+}
+
+// take waits for records, and returns about a request's worth, by partition. Each share must be given to settled. It returns none once
+// the context has ended.
+func (l *lanes) take(ctx context.Context) (shares [][]*kgo.Record) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.ready) == 0 && ctx.Err() == nil {
+		l.changed.Wait()
+	}
+	for size := 0; len(l.ready) > 0 && size < batchBytes && ctx.Err() == nil; l.ready = l.ready[1:] {
+		from, n := l.ready[0], 0
+		for ; n < len(from.records) && size < batchBytes; n++ {
+			size += len(from.records[n].Value) + 1
+		}
+		shares, from.taken = append(shares, from.records[:n:n]), true
+		if from.records = from.records[n:]; len(from.records) == 0 {
+			from.records = nil
+		}
+	}
+	return shares
+}
+
+// settled has a share's offset committed, and lets the records behind it go.
+func (l *lanes) settled(share []*kgo.Record) {
+	last, size := share[len(share)-1], sizeOf(share)
+	l.kafka.MarkCommitRecords(last)
+	clear(share) // The lane's later records keep its array.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from := l.all[last.Partition]
+	from.bytes, l.bytes, from.taken = from.bytes-size, l.bytes-size, false
+	if len(from.records) > 0 {
+		l.ready = append(l.ready, from)
+	}
+	if from.paused && from.bytes < laneBytes {
+		from.paused = false
+		l.kafka.ResumeFetchPartitions(map[string][]int32{l.topic: {last.Partition}})
+	}
+	l.changed.Broadcast()
 }
