@@ -34,7 +34,6 @@ func newLabelsImportCommand() *cobra.Command {
 	file := addTableFlags(cmd, "other names of the columns meter and from, as `meter=Serial,from=Since`",
 		"drop all present labels and facts with their history, so that only the file's remain; exchanges stay")
 	cmd.Flags().StringSliceVar(&file.csv.options.Labels, "label", nil, "`names` of columns that are labels, although they hold dates")
-	cmd.Flags().StringSliceVar(&file.csv.options.Ignore, "ignore", nil, "`names` or positions of columns to leave out")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, router *client.Client, args []string) error {
 		version, err := sendTable(cmd, file, args[0], csvimport.CopyLabels, router.ImportLabels)

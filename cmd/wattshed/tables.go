@@ -37,6 +37,7 @@ func addTableFlags(cmd *cobra.Command, columnHelp, replaceHelp string) *tableFil
 	flags.Var(&table.TimeFormat, "time-format", "a layout such as %Y%m%d%H, or what the times count: unix, excel and so on")
 	flags.StringVar(&f.csv.decimal, "decimal", "", "the decimal `mark`, . or , if no number in the file shows which")
 	flags.StringToStringVar(&table.Columns, "column", nil, columnHelp)
+	flags.StringSliceVar(&table.Ignore, "ignore", nil, "`names` or positions of columns to leave out")
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "`name` of the file's encoding, such as windows-1252 or utf-16le")
 	flags.BoolVar(&f.replace, "replace", false, replaceHelp)
 	return f

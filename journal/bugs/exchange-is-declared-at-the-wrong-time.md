@@ -8,6 +8,8 @@
 
 **Fix.** A table's row goes through the same joining of date and time, and the same checks, with the same survey of the columns. Two columns that could each be the time must agree, unless one is chosen. A quoted cell may now have several lines, if its column is not used.
 
+The first attempt knew a rival only by its usual name, and a time of day only by its colon. Its tester found six more forms, such as `date,hour,minute`. Now any column that may hold the time needs a choice, or `--ignore`.
+
 **Test.** `TestATablesTimeIsHeldAgainstTheRestOfItsRow` and `TestTheZoneOfALabelsRowMustBearOutItsFrom`.
 
 **Left.** Exchanges that were declared wrongly stay, since nothing shows which they are. The changelog says how to mend them.

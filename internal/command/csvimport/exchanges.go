@@ -31,26 +31,29 @@ func CopyExchanges(out io.Writer, text io.Reader, options Options) error {
 	if err := c.findHeader(roles, options.Columns, strings.Join(labels.ExchangeColumns, ","), c.parseHeader); err != nil {
 		return err
 	}
-	c.findTimes(options.Columns)
+	c.findTimes(options.Columns, options.Ignore)
 	return c.copyRows(labels.ExchangeColumns, c.convert, labels.ErrInvalidExchanges)
 }
 
-// findTimes finds the date that may go with a time of day, and the columns that could be the time as well as the one that is taken.
-func (c *exchangeCopy) findTimes(given map[string]string) {
+// findTimes finds the date that may go with a time of day.
+func (c *exchangeCopy) findTimes(given map[string]string, ignore []string) {
 	h, dateNames := &c.header, usualNames["date"]
-	if given["date"] != "" {
+	if given["date"] != "" && given["date"] != noColumn {
 		dateNames = []string{given["date"]}
 	}
-	date, chosen := indexOfName(c.names, dateNames), given["at"] != "" || sameName(c.names[h.At], "at")
+	date, others := indexOfName(c.names, dateNames), []int{h.Meter, h.Field, h.Final, h.Initial}
 	for column, name := range c.names {
-		if !chosen && column != h.At && (given["date"] != noColumn || !isNamed(name, usualNames["date"])) && indexOfName([]string{name}, atNames) >= 0 {
-			c.when.rivals = append(c.when.rivals, column)
+		if isIgnored(column, name, ignore) || column == date && given["date"] == noColumn {
+			others = append(others, column)
 		}
 	}
-	if first, _ := c.peek(0, nil); date == h.At || given["date"] == noColumn || chosen && given["date"] == "" && c.check(first) == nil && !isTimeOfDay(first.cells[h.At]) {
+	c.when.chosen = given["at"] != "" || sameName(c.names[h.At], "at")
+	first, _ := c.peek(0, nil)
+	needsNone := c.when.chosen && given["date"] == "" && c.check(first) == nil && !isTimeOfDay(first.cells[h.At])
+	if date == h.At || needsNone || slices.Contains(others, date) {
 		date = -1
 	}
-	c.surveyTimes("at", h.At, date, []int{h.Meter, h.Field, h.Final, h.Initial})
+	c.surveyTimes("at", h.At, date, others)
 }
 
 func (c *exchangeCopy) parseHeader(names []string) (err error) {
@@ -80,7 +83,7 @@ func (c *exchangeCopy) time(cells []string) (string, error) {
 	if cells[c.header.At] == "" {
 		return "", errors.New("the row does not say at what time the meter was exchanged")
 	}
-	if err := c.when.checkClock(cells); err != nil {
+	if err := c.when.checkAlone(cells); err != nil {
 		return "", err
 	}
 	return c.instant(cells)

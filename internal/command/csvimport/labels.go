@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 
 	"github.com/veltra-grid/wattshed/internal/data/marks"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -34,7 +33,13 @@ func CopyLabels(out io.Writer, text io.Reader, options Options) error {
 		return err
 	}
 	if c.header.From >= 0 {
-		c.surveyTimes("from", c.header.From, -1, append([]int{c.header.Meter}, c.ignored...))
+		others := append([]int{c.header.Meter}, c.ignored...)
+		for column, name := range c.names {
+			if indexOfName([]string{name}, options.Labels) >= 0 {
+				others = append(others, column)
+			}
+		}
+		c.surveyTimes("from", c.header.From, -1, others)
 	}
 	if err := c.copyRows(append([]string{"meter", "from"}, c.header.Names...), c.convert, labels.ErrInvalid); err != nil {
 		return err
@@ -44,7 +49,7 @@ func CopyLabels(out io.Writer, text io.Reader, options Options) error {
 
 func (c *labelCopy) parseHeader(names, ignore []string) (err error) {
 	for i, name := range names {
-		if indexOfName([]string{name}, ignore) >= 0 || slices.Contains(ignore, strconv.Itoa(i+1)) {
+		if isIgnored(i, name, ignore) {
 			names[i], c.ignored = "", append(c.ignored, i)
 		}
 	}

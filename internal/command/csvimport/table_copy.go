@@ -105,6 +105,11 @@ func indexOfName(cells, wanted []string) int {
 	return -1
 }
 
+// isIgnored reports whether a list has a column's name, or its position.
+func isIgnored(column int, name string, ignore []string) bool {
+	return indexOfName([]string{name}, ignore) >= 0 || slices.Contains(ignore, strconv.Itoa(column+1))
+}
+
 // A converter returns the plain cells of a row that is as wide as the header.
 type converter func(cells []string) ([]string, error)
 

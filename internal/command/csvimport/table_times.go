@@ -3,6 +3,7 @@ package csvimport
 import (
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -12,8 +13,8 @@ import (
 type rowTimes struct {
 	// judge has only the table's header and times. It is given a sample of the rows.
 	judge *Reader
-	// rivals are the other columns with a usual name of the time, unless the user has chosen one.
-	rivals []int
+	// chosen is set if the user has named the time's column, or it has the command's own name for that.
+	chosen bool
 	// role is what --column calls the time.
 	role string
 }
@@ -53,39 +54,50 @@ func (t *rowTimes) read(cells []string) (time.Time, error) {
 	case !when.again.IsZero():
 		return when.at, fmt.Errorf("the clocks showed the time %.60q twice; give its offset", text)
 	}
-	for _, column := range t.rivals {
-		if err := t.checkRival(cells, column, text); err != nil {
-			return when.at, err
-		}
-	}
 	return when.at, r.checkBeside(cells, when.at, when.local || when.bareDate, &r.dates)
 }
 
-// checkRival fails if a column has a time too, which is not a row's or its date.
-func (t *rowTimes) checkRival(cells []string, column int, text string) error {
-	r, cell := t.judge, cells[column]
-	if !looksLikeTime(cell) || strings.HasPrefix(text, withoutMidnight(cell)) {
-		return nil
+// timeHeading is that of a column whose numbers may be hours or minutes, with or without a mark between them.
+var timeHeading = regexp.MustCompile(`(?i)time|hour|minute|clock|zeit|heure|hora|tijd|^(hh|hr|mm|min)$`)
+
+// checkAlone fails if a column that is left out may have a row's time, or the time of day that it lacks.
+func (t *rowTimes) checkAlone(cells []string) error {
+	r, h := t.judge, &t.judge.header
+	text := h.timeText(cells)
+	if isTimeOfDay(text) {
+		return t.errClock(cells, h.time)
 	}
-	own, _ := r.times.read(text) // It has been read.
-	if other, err := r.times.read(cell); err == nil && (other.at.Equal(own.at) || other.bareDate && column == r.header.date) {
-		return nil // checkBeside compares a date.
+	own, unread := r.times.read(text) // A row is refused for that afterwards.
+	isDate := own.bareDate || withoutMidnight(text) != text || unread != nil && !strings.Contains(text, ":")
+	for _, column := range append(h.unexplained(len(h.names)), h.date) {
+		if column < 0 || cells[column] == "" || slices.Contains(r.timeHints.offsets, column) {
+			continue
+		}
+		cell := cells[column]
+		isClock := isTimeOfDay(cell) && clockAlone.MatchString(cell) || timeHeading.MatchString(h.names[column]) && !looksLikeTime(cell) && isDigit(cell[0])
+		if isDate && isClock && column != h.date && strings.Trim(withoutMidnight(cell), "0.") != "" {
+			return t.errClock(cells, column)
+		}
+		if unread == nil && (isDate || !t.chosen) && looksLikeTime(cell) && t.differs(cell, text, own, column) {
+			return fmt.Errorf("the column %q has %s, and %q has %s; choose one with --column %s=NAME, and name any other in --ignore",
+				h.names[h.time], cells[h.time], h.names[column], cell, t.role)
+		}
 	}
-	h := &r.header
-	return fmt.Errorf("the column %q has %s, and %q has %s; choose one with --column %s=NAME", h.names[h.time], cells[h.time], h.names[column], cell, t.role)
+	return nil
 }
 
-// checkClock fails if a row's time of day is not read, since midnight would name the wrong moment.
-func (t *rowTimes) checkClock(cells []string) error {
-	h := &t.judge.header
-	isClock := func(column int) bool { return isTimeOfDay(cells[column]) && clockAlone.MatchString(cells[column]) }
-	clock := h.time
-	if text := h.timeText(cells); !isClock(clock) || text != cells[clock] {
-		spare := slices.DeleteFunc(h.unexplained(len(h.names)), func(column int) bool { return !isClock(column) || withoutMidnight(cells[column]) == "" })
-		if len(spare) == 0 || strings.Contains(withoutMidnight(text), ":") {
-			return nil
-		}
-		clock = spare[0]
+// differs reports whether a cell has another time than a row's own. A number may be anything, and checkBeside compares the row's date.
+func (t *rowTimes) differs(cell, text string, own stamp, column int) bool {
+	r := t.judge
+	if looksLikeNumber(cell) && !timeHeading.MatchString(r.header.names[column]) || strings.HasPrefix(text, withoutMidnight(cell)) {
+		return false
 	}
-	return fmt.Errorf("the time of day %s stands alone in the column %q; name it and its date with --column %s=NAME,date=NAME", cells[clock], h.names[clock], t.role)
+	reader := timeReader{zone: r.times.zone, order: r.times.order, orderStated: r.times.orderStated} // It must teach the file's reader nothing.
+	other, err := reader.parse(cell)
+	return err != nil || !other.at.Equal(own.at) && !(other.bareDate && (column == r.header.date || t.chosen))
+}
+
+func (t *rowTimes) errClock(cells []string, column int) error {
+	return fmt.Errorf("the time of day %s stands alone in the column %q; name it and its date with --column %s=NAME,date=NAME if it is spelt as 14:30 is, "+
+		"or name it in --ignore if it is none", cells[column], t.judge.header.names[column], t.role)
 }

@@ -14,6 +14,15 @@ func TestATablesTimeIsHeldAgainstTheRestOfItsRow(t *testing.T) {
 		{"date,time", "2026-10-14 00:00:00,10:02:00", "", morning},
 		{"Date,Time of day", "2026-10-14 00:00:00,10:02:00", "", "--column at=NAME,date=NAME"},
 		{"Day,Hour", "2026-10-14 00:00:00,10:02:00", "at=Hour,date=Day", morning},
+		{"date,hour,minute", "2026-10-14,10,02", "", `stands alone in the column "hour"`},
+		{"at,time", "2026-10-14,1002", "", `stands alone in the column "time"`},
+		{"date,Uhrzeit", "2026-10-14,10.02", "", `stands alone in the column "Uhrzeit"`},
+		{"date,exchange_time", "2026-10-14,1899-12-30 10:02:00", "", "choose one with"},
+		{"date,exchanged_at", "2026-10-14,2026-10-14 10:02", "", "choose one with"},
+		{"date,exchanged_at", "2026-10-14,2026-10-14 10:02", "at=exchanged_at", morning},
+		{"timestamp,exchange_date", "2026-10-19 09:00,2026-10-14 10:02", "", "choose one with"},
+		{"timestamp,serial", "2026-10-14 10:02,1782900001", "", morning},
+		{"at,built", "2026-10-14,2019-03-01", "", midnight},
 		{"at,hour", "2026-10-14,00:00", "", midnight},
 		{"at,half", "2026-10-14 10:02,PM", "", `"half", has PM`},
 		{"at,half", "2026-10-14 10:02,AM", "", morning},
@@ -51,6 +60,9 @@ func TestATablesTimeIsHeldAgainstTheRestOfItsRow(t *testing.T) {
 func TestTheZoneOfALabelsRowMustBearOutItsFrom(t *testing.T) {
 	berlin, _ := time.LoadLocation("Europe/Berlin")
 	const text = "meter,from,feeder,timezone,address\na,2026-10-14 10:02,F1,,\"1 Mill Lane\nLeeds\"\nb,2026-10-14 10:02,F1,UTC,\n"
+	if err := CopyLabels(new(strings.Builder), strings.NewReader(text), Options{Zone: berlin, Ignore: []string{"address"}, Labels: []string{"timezone"}}); err != nil {
+		t.Errorf("a zone that is named as a label gives %v", err)
+	}
 	for ignore, want := range map[string]string{"address": "give that zone with --tz", "timezone": "has a line break", "address timezone": ""} {
 		err := CopyLabels(new(strings.Builder), strings.NewReader(text), Options{Zone: berlin, Ignore: strings.Fields(ignore)})
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
