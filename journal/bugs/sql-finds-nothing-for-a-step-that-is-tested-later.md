@@ -6,10 +6,10 @@
 
 **Cause.** The guard looked only at the scan's own clauses and joins.
 
-**Fix.** A scan that passes up a step which no filter chose looks at every query around it. If any uses a column of intervals other than to show it, the statement is refused. Following the one column through subqueries would be more exact, but the planner has half rewritten those by then.
+**Fix.** A scan that passes up a step which no filter chose follows that column through the statement. If it is compared anywhere, the statement is refused. The first attempt took any column of intervals for the step, and refused a join with a table that had one.
 
 A range that had wholly expired also counted as empty with no warning, if it had no start. It now gets that warning.
 
 **Test.** `TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten`.
 
-**Cost.** A statement that reads the default step, and tests some other interval, must name its step.
+**Cost.** A query that compares the default step must name it.

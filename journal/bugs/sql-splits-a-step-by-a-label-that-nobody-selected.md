@@ -8,6 +8,8 @@
 
 **Fix.** Each label is unused, selected or unclear. A whole row that the user did not write selects none. For a shared `WITH`, the wrapper looks at what its readers use. A label that is only tested, or is in a whole row, is unclear: it is fetched, and the scan fails if it does split a step. A warning would have let the `UPDATE` through. Rows that are only added up need no check.
 
+The first attempt took any label that the scan passed up for selected, unless `*` had asked for it. The tester of that fix billed a part of a step through `IN (SELECT …)`, had sound reports refused, and got a label read as NULL. The wrapper now follows the label through the statement. It is selected if it reaches the result or an aggregate, sets rows apart, or pairs them with another table's.
+
 **Test.** `TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten`.
 
 **Cost.** A few queries that ran before fail once a meter's label changes within a step, and the error says what to write.

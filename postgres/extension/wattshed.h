@@ -164,6 +164,14 @@ extern bool ws_is_volatile(PlannerInfo *root);
 /* ws_find_uses narrows needed to the labels that may be used, and refuses a test of the step that the Filters lack. */
 extern void ws_find_uses(Source *source, List *filters);
 
+/* traces.c follows one of the source's columns through the whole statement. */
+
+/* ws_is_compared reports whether the column, or what is made of it alone, is compared anywhere but in a filter on the table itself. */
+extern bool ws_is_compared(Source *source, Var *column);
+
+/* ws_is_selected reports whether the column reaches the result or an aggregate, sets rows apart, or pairs them with another table's. */
+extern bool ws_is_selected(Source *source, Var *column);
+
 /* last.c finds the queries that need only each meter's last point. */
 
 extern bool ws_needs_only_last(Source *source);

@@ -36,7 +36,7 @@ func (c *copier) checkSplits(run *client.Run) error {
 		if s.steps[selectedStep{selected, start}] {
 			return &failure{
 				badQuestion, fmt.Sprintf("a label of the meter %q changes within a step, and it is not clear whether that should split the step", run.Meter),
-				"For whole steps, name the columns in place of * or a whole row, and test labels only with =, IN or IS NULL. For the parts, select the label by name.",
+				"For whole steps, name the columns in place of * or a whole row, and test labels only with =, IS NULL or a list, in the WHERE that reads energy. For the parts, select the label by name.",
 			}
 		}
 		s.steps[selectedStep{selected, start}] = true
