@@ -112,7 +112,7 @@ func (p *Planner) blameOf(view *cluster.View, node *cluster.Node) *blame {
 // watchFitness finds the stores that have a handicap, or have given way.
 func (p *Planner) watchFitness(view *cluster.View) {
 	p.excuseHeldUpStores(view)
-	sound := p.soundRouters(view)
+	sound, offered := p.soundRouters(view), p.offeredLeaders(view)
 	bucketWorks, seated, deposed := p.mostReachBucket(view), seatedStores(view), p.deposedStores(view)
 	routers := len(slices.DeleteFunc(view.Routers(), func(n *cluster.Node) bool { return n.Down }))
 	for i := range view.Nodes {
@@ -124,14 +124,16 @@ func (p *Planner) watchFitness(view *cluster.View) {
 			blamed = new(blame) // only routers that are themselves at fault call it silent
 		}
 		// A store that is full, or has stood still, answers late. Among many routers that always passes for silence with some.
-		// One that they cannot reach does not stay full, and the groups of one that has stopped choose for themselves.
-		if p.now-s.pressed.last > heardWithin || s.behindAt != 0 && p.now-s.behindAt <= blameFor {
+		// But if most say so and no point reaches it, something else has filled it. The groups of one that has stopped choose for themselves.
+		bypassed := byMost && !offered[node.Name]
+		lately := func(at time.Duration) bool { return at != 0 && p.now-at <= blameFor }
+		if p.now-s.pressed.last > heardWithin || lately(s.behindAt) || lately(s.fullAt) && !bypassed {
 			kept.strikes = 0
 		}
 		// A call to the cold store that was made during a cut may hang for a good while after it.
 		lacksBucket := bucketWorks && !node.Down && s.coldless.lasted(bucketPatience) && !p.lately(s.returned)
 		switch {
-		case p.provesSilence(s, blamed.strikes):
+		case p.provesSilence(blamed.strikes, s.choked.on && !bypassed):
 			s.handicap = unreachable
 		case lacksBucket:
 			s.handicap = bucketless
@@ -148,6 +150,17 @@ func (p *Planner) watchFitness(view *cluster.View) {
 		s.regain(p.now, s.cpu < cpuLow && (s.shed == 0 || s.short != "CPU"))
 		p.reportFitness(node.Name, s)
 	}
+}
+
+// offeredLeaders returns the stores that lead a group which has just been offered points.
+func (p *Planner) offeredLeaders(view *cluster.View) map[string]bool {
+	offered := map[string]bool{}
+	for _, g := range dataGroups(view) {
+		if state := p.groups[g.ID]; state.offeredAt != 0 && p.now-state.offeredAt <= blameFor {
+			offered[state.leader] = true
+		}
+	}
+	return offered
 }
 
 // excuseHeldUpStores finds the groups in which most members stand still. The rest can answer no write either, and will have a backlog.
@@ -168,9 +181,9 @@ func (p *Planner) excuseHeldUpStores(view *cluster.View) {
 
 // provesSilence reports whether so many seconds with no answer show that routers cannot reach a store. One that has a backlog
 // answers late, and that may pass for silence.
-func (p *Planner) provesSilence(s *nodeState, strikes int) bool {
+func (p *Planner) provesSilence(strikes int, choked bool) bool {
 	if shaken := p.disturbances.shakenAt != 0 && p.now-p.disturbances.shakenAt < effectTime; shaken {
-		return strikes >= shakenStrikes && !s.choked.on
+		return strikes >= shakenStrikes && !choked
 	}
 	return strikes >= silentStrikes
 }

@@ -67,6 +67,7 @@ type groupState struct {
 	conf    []uint64             // its voters and learners
 	copies  map[string]copyState // by node
 
+	offeredAt     time.Duration // when its leader last reported a point; 0 for never
 	unfencedUntil time.Duration
 	rebuiltAt     int64 // as the last view had it
 }
@@ -76,6 +77,7 @@ type copyState struct {
 	caughtUp bool
 	stalled  bool // it waits for a silent member
 	bytes    int64
+	meters   int64
 	noRoom   spell
 }
 
@@ -120,7 +122,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		}
 		noRoom := g.copies[r.Name].noRoom
 		noRoom.note(now, replica.NoRoom)
-		g.copies[r.Name] = copyState{replica.CaughtUp, len(replica.Awaits) > 0, replica.HotBytes, noRoom}
+		g.copies[r.Name] = copyState{replica.CaughtUp, len(replica.Awaits) > 0, replica.HotBytes, replica.Meters, noRoom}
 		// After a stop of all nodes the planner is new too, and has seen none of them leave.
 		if !replica.CaughtUp && replica.Commit > youngLog && now-node.firstHeard < effectTime {
 			node.returned = now
@@ -137,6 +139,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 				p.traffic.on = false
 			}
 			p.traffic.note(now, true)
+			g.offeredAt = now
 		}
 	}
 	p.weighEffort(node, r)

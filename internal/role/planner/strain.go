@@ -49,7 +49,8 @@ type strain struct {
 	cpu      float64       // a moving average
 	cpuNow   float64       // in its last report
 	choked   spell         // how long every report has shown it short of CPU
-	behindAt time.Duration // when a report last showed over cpuHigh, or came late, or its peers' did; 0 for never
+	fullAt   time.Duration // when a report last showed over cpuHigh; 0 for never
+	behindAt time.Duration // when a report last came late, or its peers' did; 0 for never
 	pressed  spell         // how long it has been short of something on average
 	share    float64       // its load at the last survey, as a part of an equal share
 	short    string        // the resource that it was last short of
@@ -76,7 +77,10 @@ func (s *nodeState) observe(now time.Duration, u cluster.Usage, mean busyness) {
 	}
 	s.cpu += (cpu - s.cpu) * elapsed / cpuMemory.Seconds()
 	s.cpuNow = cpu
-	if cpu > cpuHigh || s.pressed.last != 0 && now-s.pressed.last > heardWithin {
+	if cpu > cpuHigh {
+		s.fullAt = now
+	}
+	if s.pressed.last != 0 && now-s.pressed.last > heardWithin {
 		s.behindAt = now
 	}
 	tooBusy := max(cpuHigh, mean.cpu+cpuMargin)
