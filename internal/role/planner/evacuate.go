@@ -98,7 +98,7 @@ func (l *layout) canSpareUnsound() bool {
 		sound += oneIf(g.sound)
 	}
 	share := float64(sound) / float64(len(l.usable))
-	return share > 0.5 && l.planner.mean.cpu/share < cpuTight && !l.planner.disturbances.refusing()
+	return share > 0.5 && l.planner.mean.cpu/share < cpuTight && l.fullestTable()/share < tablesFit && !l.planner.disturbances.refusing()
 }
 
 // markSurplus picks the groups that a cluster which has shrunk does better without. Each group that takes points

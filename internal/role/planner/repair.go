@@ -200,7 +200,7 @@ func (r *roster) replaceElsewhere(t *team, leaver *host, reason string) bool {
 	if joiner == nil {
 		lack := "every other store is in the group already, or away; add a store"
 		if slices.ContainsFunc(r.ready, t.admits) {
-			lack = "no other store has the disk space and processor time for a copy, or all are in maintenance; add a store"
+			lack = "no other store has the disk space, memory and processor time for a copy, or all are in maintenance; add a store"
 		}
 		problem := cluster.Problem{Kind: "repair_blocked", Message: fmt.Sprintf("Replicas cannot move, though %s: %s.", reason, lack)}
 		if !slices.Contains(r.planner.problems, problem) {

@@ -54,7 +54,7 @@ type group struct {
 	id      timeline.GroupID
 	usable  bool        // it can take writes
 	whole   bool        // none of its members is missing
-	sound   bool        // it is whole, and none of its stores is full
+	sound   bool        // it is whole, and none of its stores is full, in its disk or its table of meters
 	surplus bool        // it is outside the front: the cluster does better if it takes no points
 	uses    []*resource // its own task, then its stores
 	pieces  []*piece
@@ -136,7 +136,7 @@ func (l *layout) addGroups() {
 				l.stores = append(l.stores, stores[m.Node])
 			}
 			stores[m.Node].groups = append(stores[m.Node].groups, g)
-			g.uses, g.sound = append(g.uses, stores[m.Node]), g.sound && !l.view.Node(m.Node).Full
+			g.uses, g.sound = append(g.uses, stores[m.Node]), g.sound && !l.view.Node(m.Node).Full && !l.planner.fullOfMeters(l.view.Node(m.Node))
 		}
 	}
 }
@@ -144,7 +144,7 @@ func (l *layout) addGroups() {
 // newStore returns a store's resource.
 func (l *layout) newStore(node *cluster.Node) *resource {
 	r := &resource{band: storeBand, store: node.Name, importance: 1, weight: 1 - peek(l.planner.nodes, node.Name).shed}
-	if r.closed = !node.Serves() || node.Full || l.planner.tight(node.Name) || l.planner.untried(node.Name); r.closed {
+	if r.closed = !node.Serves() || node.Full || l.planner.fullOfMeters(node) || l.planner.tight(node.Name) || l.planner.untried(node.Name); r.closed {
 		r.tooLow, r.low = 0, 0
 	}
 	if node.Full {

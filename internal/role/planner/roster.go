@@ -85,7 +85,8 @@ type team struct {
 	members []*host        // those that are to stay
 	leader  *host
 	change  GroupChange
-	bytes   int64 // the size of a replica
+	bytes   int64   // the size of a replica
+	table   float64 // the size of its table of meters
 }
 
 func (p *Planner) newRoster(view *cluster.View) *roster {
@@ -113,6 +114,7 @@ func (p *Planner) newRoster(view *cluster.View) *roster {
 		r.weigh(t)
 		r.teams = append(r.teams, t)
 	}
+	r.weighTables()
 	for _, h := range r.ready {
 		h.outgoing = h.state.dropped.lingering(h.outgoing, p.now)
 	}
@@ -138,11 +140,12 @@ func (r *roster) weigh(t *team) {
 	}
 }
 
-// fits reports whether h can take a copy of t, and still has room to merge its files and to grow.
+// fits reports whether h can take a copy of t, and still has room for its meters, to merge its files and to grow.
 func (h *host) fits(t *team) bool {
 	const growth = 5 // one part in this many
 	disk, added := h.state.usage, h.incoming+t.bytes
-	return disk.DiskTotal == 0 || t.record == nil || !h.Full && disk.DiskFree-added >= disk.Reserve()*3/2+(h.held+added)/growth
+	hasDisk := disk.DiskTotal == 0 || !h.Full && disk.DiskFree-added >= disk.Reserve()*3/2+(h.held+added)/growth
+	return t.record == nil || hasDisk && h.hasMemoryFor(t)
 }
 
 // wanted reports whether the node should hold data.
