@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
@@ -26,7 +27,7 @@ var priorityRules = [...]struct {
 }{
 	Routine:  {admit.CatchUp, 16e6, 128e6, 30 * time.Second},
 	Flushing: {admit.Flush, 16e6, 128e6, 30 * time.Second},
-	Urgent:   {admit.CatchUp, 34e6, 500e6, 0}, // Two senders that are full give that much.
+	Urgent:   {admit.CatchUp, 34e6, 500e6, 0},
 }
 
 const (
@@ -47,6 +48,10 @@ type Pace struct {
 	Uplink    Uplink
 
 	writing sched.Pacer
+
+	mu sync.Mutex
+	// sendDue is when the next urgent chunk should go, and sentAt when the last was asked for.
+	sendDue, sentAt time.Duration
 }
 
 // write adds a chunk to a file. The chunk is overdue after within.
@@ -72,12 +77,24 @@ func (p *Pace) write(w *disk.SealedWriter, chunk []byte, priority Priority, with
 
 // hold waits until a chunk may be sent, and returns how long that took.
 func (p *Pace) hold(urgent bool) time.Duration {
-	began, priority := p.Runtime.Elapsed(), Routine
+	began, within := p.Runtime.Elapsed(), priorityRules[Routine].grace
 	if urgent {
-		priority = Urgent
+		within = p.urgentDue(began) - began
 	}
-	job := p.Scheduler.Begin(admit.CatchUp, priorityRules[priority].grace)
+	job := p.Scheduler.Begin(admit.CatchUp, within)
 	job.AwaitTraffic(ChunkBytes)
 	job.End()
 	return p.Runtime.Elapsed() - began
+}
+
+// urgentDue returns when an urgent chunk that is asked for now should have gone, at the due speed for all of the node's together. So a
+// sender that is full falls overdue, as a receiver does.
+func (p *Pace) urgentDue(now time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sentAt == 0 || now-p.sentAt > 2*longestHold {
+		p.sendDue = now
+	}
+	p.sendDue, p.sentAt = min(max(p.sendDue+timeFor(ChunkBytes, priorityRules[Urgent].due), now-mostOverdue), now), now
+	return p.sendDue
 }

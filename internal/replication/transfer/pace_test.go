@@ -12,9 +12,9 @@ import (
 )
 
 func TestWhatANodeWhoseWritesFillItsCoreStillSends(t *testing.T) {
-	for urgent, want := range map[bool]float64{false: 9e6, true: 17e6} {
+	for urgent, want := range map[bool]float64{false: 9e6, true: 34e6} {
 		err := sim.Run(1, func(w *sim.World) {
-			const length = 5 * time.Second
+			const warmUp, length = 20 * time.Second, 5 * time.Second
 			node, p := fullNode(w)
 			rate := 0.0
 			for range maxAhead {
@@ -26,6 +26,8 @@ func TestWhatANodeWhoseWritesFillItsCoreStillSends(t *testing.T) {
 					}
 				})
 			}
+			w.Sleep(warmUp)
+			rate = 0
 			if w.Sleep(length); rate < 0.8*want || rate > 1.3*want {
 				t.Errorf("copies that are urgent (%v) get %.0f bytes a second, want %.0f", urgent, rate, want)
 			}
@@ -36,7 +38,7 @@ func TestWhatANodeWhoseWritesFillItsCoreStillSends(t *testing.T) {
 	}
 }
 
-func TestARepairOntoAFullNodeKeepsUpWithTwoFullSenders(t *testing.T) {
+func TestARepairOntoAFullNodeKeepsUpWithAFullSender(t *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
 		const warmUp, length = 20 * time.Second, 10 * time.Second
 		node, p := fullNode(w)
