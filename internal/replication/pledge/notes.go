@@ -120,7 +120,7 @@ func (n *notes) look(view *cluster.View) error {
 	if err != nil {
 		return err
 	}
-	leftAt, err := objstore.LastDeparture(b, view.Cluster)
+	leftAt, err := objstore.LastDeparture(n.agent.Runtime, b, view, n.agent.Site())
 	if err == nil {
 		n.found.Store(&finding{view.Settings.ColdURL, max(leftAt, slices.Max(append(revisions, 0))+1)})
 	}
