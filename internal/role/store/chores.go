@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 const (
@@ -46,6 +47,7 @@ func (m *machine) startChores() {
 // repeat calls step until the machine is closed, and pauses whenever that fails or has no more to do. A change of the catalog or a prompt
 // ends the pause, unless the step failed.
 func (m *machine) repeat(what string, step func() (more bool, err error), pause func() time.Duration) {
+	var failure cold.Failure
 	for failing := false; !m.closed.Load(); {
 		seen, prompts := m.Catalog(), m.prompts.Load()
 		more, err := step()
@@ -53,6 +55,12 @@ func (m *machine) repeat(what string, step func() (more bool, err error), pause 
 			m.store.log.Warn("cannot "+what, "group", m.replica.Group, "error", err)
 		}
 		m.damage(err)
+		wasStuck := failure.Lasting() != nil
+		if failure.Note(m.store.rt.Elapsed(), err); failure.Lasting() != nil {
+			m.stuck.Store(what, err)
+		} else if wasStuck {
+			m.stuck.Delete(what)
+		}
 		failing = err != nil
 		if failing || !more {
 			// All the chores of a store wake at the same moments, since waking costs more than an idle step.

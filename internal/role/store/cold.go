@@ -161,6 +161,8 @@ func (m *machine) coldHealth() cold.Health {
 func (s *Store) describeReach(report *cluster.Report) {
 	if err := s.tier.Failure(); err != nil {
 		report.Problems = append(report.Problems, cluster.Problemf("cold_store_failing", "Nothing can go cold through store %s: %v", s.host.Name, err))
+	} else if err := s.tier.Unread(); err != nil {
+		report.Problems = append(report.Problems, cluster.Problemf("cold_unreadable", "Store %s keeps failing to read a cold object: %v", s.host.Name, err))
 	}
 }
 
@@ -190,6 +192,9 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		problems = append(problems, cluster.Problemf("cold_damaged",
 			"The bucket lacks cold segments of group %d, or they are corrupt, so reads of their time fail. It may be an old copy. "+
 				"What they were made from is not deleted. `wattshed check-cold --deep` names them.", m.replica.Group))
+	}
+	if len(problems) == 0 && health.Stuck != nil {
+		problems = append(problems, m.stuckProblem("keep the cold tier", health.Stuck))
 	}
 	for _, p := range problems {
 		if !slices.Contains(report.Problems, p) {

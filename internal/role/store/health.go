@@ -39,7 +39,25 @@ func (s *Store) overdueWork() (problems []cluster.Problem) {
 				admit.Class(class), s.host.Name, stuckAfter))
 		}
 	}
+	for _, r := range s.host.Replicas() {
+		if m := s.machine(r.Group); m != nil {
+			problems = append(problems, m.failingChores()...)
+		}
+	}
 	return problems
+}
+
+func (m *machine) failingChores() (problems []cluster.Problem) {
+	m.stuck.Range(func(what, err any) bool {
+		problems = append(problems, m.stuckProblem(what.(string), err.(error)))
+		return true
+	})
+	return cluster.Ranked(problems)
+}
+
+func (m *machine) stuckProblem(what string, cause error) cluster.Problem {
+	return cluster.Problemf("work_stuck", "Store %s has failed for over a minute to %s in group %d: %v. Mend that cause, or else report it as a bug.",
+		m.store.host.Name, what, m.replica.Group, cause)
 }
 
 func (m *machine) stuckWork() (problems []cluster.Problem) {

@@ -65,6 +65,7 @@ func (m *machine) readHistory(call query.HistoryCall) (page query.HistoryPage, _
 	hot := snap.History(sel).Where(func(change *trail.Change) bool { return change.Time >= c.Below })
 	page, err = call.Serve(source, trail.Merge(snap.tier.History(m.keeper.Readable(c, sel), sel), hot), c.Shows)
 	err = m.borrower.blame(err)
+	m.keeper.Suspect(err)
 	if _, coded := errors.AsType[*rpc.Error](err); err == nil || m.replica.Files.Damage(err) || coded {
 		return page, err
 	}

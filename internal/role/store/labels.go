@@ -26,11 +26,23 @@ func (s *Store) startLabels() {
 			if r.Group != labels.Group {
 				return nil, rpc.Errorf(rpc.Invalid, "only group %d keeps labels", labels.Group)
 			}
-			return serve(labelLeader{s, r}, body)
+			answer, err := serve(labelLeader{s, r}, body)
+			s.suspectLabels(err)
+			return answer, err
 		})
 	}
 	handle(rpc.KindLabels, service.List)
 	handle(rpc.KindRelabel, service.Relabel)
+}
+
+// suspectLabels has the files of labels checked if a read has met damage there, and this store has their group.
+func (s *Store) suspectLabels(outcome error) {
+	if outcome == nil {
+		return
+	}
+	if m := s.machine(labels.Group); m != nil {
+		m.keeper.Suspect(outcome)
+	}
 }
 
 // openLabels opens the version that a router names. A router may not send the store to a bucket that the cluster does not read from.

@@ -60,6 +60,7 @@ type machine struct {
 
 	doubts  atomic.Pointer[doubt.Record]
 	checker checker
+	stuck   sync.Map // by what a chore does, its error if it keeps failing
 
 	closed  atomic.Bool
 	awaited atomic.Pointer[comparison]

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
 const (
@@ -155,6 +156,9 @@ func (s *Store) readPage(r *consensus.Replica, lastAck cluster.LastAck, call *qu
 	page, err := call.Serve(source)
 	source.Release()
 	err = m.borrower.blame(err)
+	if m.keeper.Suspect(err); r.Group != labels.Group {
+		s.suspectLabels(err)
+	}
 	damaged := r.Files.Damage(err)
 	if deposed := call.Await(query.ForMajority, confirm); deposed != nil {
 		return nil, deposed

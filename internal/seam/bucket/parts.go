@@ -4,11 +4,14 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
 	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // One cold-store's link and disk would bound a large cluster. So it can keep the stripes of files, which are nearly all the bytes, on
@@ -78,7 +81,7 @@ func PartsTransport(roots *x509.CertPool, vet Vet) http.RoundTripper {
 
 // Spread is a Bucket whose service can answer while some of its objects are out of reach.
 type Spread interface {
-	// Outage returns why some are, going by the service's last answer, or nil.
+	// Outage returns why some are, or nil. It may ask the service.
 	Outage() error
 }
 
@@ -95,14 +98,36 @@ func (s *S3) Outage() error {
 	if cause := s.parts.outage.Load(); cause != nil && *cause != "" {
 		return fmt.Errorf("a part of the cold store is out of reach: %s", *cause)
 	}
-	return nil
+	parts := s.parts.known.Load()
+	if parts == nil {
+		return nil
+	}
+	// Only a read shows that this process reaches a part, and that the part takes its key and has its disk.
+	return sched.Parallel(sched.Real{}, len(*parts), len(*parts), func(i int) error {
+		part := (*parts)[i]
+		if err := s.ReadAt(parts.absentOn(part, s.folder), make([]byte, 1), 0); err != nil && !errors.Is(err, ErrNotFound) {
+			return fmt.Errorf("the cold store's part at %s fails: %w", part.Address, err)
+		}
+		return nil
+	})
+}
+
+// absentOn returns a name in a folder that no object has, and that a part would keep. That is any, if no part keeps the folder's objects.
+func (parts Parts) absentOn(part Part, folder string) string {
+	for i := 0; ; i++ {
+		name := fmt.Sprintf("probe.sum.%06d", i)
+		if holder, found := parts.Holder(folder + name); !found || holder == part {
+			return name
+		}
+	}
 }
 
 // withParts sends a request for a stripe to the part that has it, once the cold-store has named its parts.
 type withParts struct {
 	http.RoundTripper
 	bucket string
-	named  atomic.Pointer[Parts]
+	named  atomic.Pointer[Parts] // nil again after a call to one has failed
+	known  atomic.Pointer[Parts]
 	outage atomic.Pointer[string]
 }
 
@@ -116,7 +141,9 @@ func (w *withParts) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	answer, err := w.RoundTripper.RoundTrip(r)
 	if err == nil {
-		w.named.Store(new(parseParts(answer.Header.Get(PartsHeader))))
+		parts := parseParts(answer.Header.Get(PartsHeader))
+		w.named.Store(&parts)
+		w.known.Store(&parts)
 		w.outage.Store(new(answer.Header.Get(OutageHeader)))
 	}
 	return answer, err

@@ -38,6 +38,10 @@ type Health struct {
 	outdated *objstore.LackedDelete
 	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
 	Refused bool
+	// Stuck is the error of a chore that keeps failing, or nil.
+	Stuck error
+	// damageMet says that reads keep meeting damage which the Keeper has yet to check.
+	damageMet bool
 	// blankRefused says the same of the settler.
 	blankRefused bool
 	// These are the last errors of looking for the mark, putting a manifest, and removing old versions.
@@ -47,6 +51,7 @@ type Health struct {
 // With returns the health of a group's Keeper, with what its mirror has found.
 func (h Health) With(mirror Health) Health {
 	h.Refused, h.outdated = h.Refused || mirror.Refused, cmp.Or(h.outdated, mirror.outdated)
+	h.Stuck = cmp.Or(h.Stuck, mirror.Stuck)
 	return h
 }
 
@@ -72,6 +77,9 @@ func (h Health) Problems() (problems []cluster.Problem) {
 			"put an empty object of that name to go on with this one.", h.reaching)
 	case (h.writing != nil || h.Refused) && h.reaching == nil:
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
+	}
+	if h.damageMet {
+		add("cold_damaged", "Reads keep failing on cold segments that are missing or corrupt. `wattshed check-cold --deep` names them.")
 	}
 	if h.Doubts {
 		add("reclaiming", "The cold store shows data that a group lacks, as after its disks were put back. Its reads fail or are unverified until it has told that from a "+
@@ -122,6 +130,6 @@ func (k *Keeper) Health() (h Health) {
 	if seam := k.seamSinceManifest(); seam != 0 && seam != h.searchedUnder {
 		h.searched = false
 	}
-	h.Undecided = len(k.Histories("")) > 0
+	h.Undecided, h.damageMet = len(k.Histories("")) > 0, k.suspects.failing()
 	return h
 }

@@ -70,6 +70,7 @@ type Keeper struct {
 	task              catalog.Task // the kind of the intents that it commits
 	clusterID, folder string
 	health            sharedHealth
+	suspects          suspects
 
 	// These three are renewed for each chore.
 	settings *cluster.Settings
@@ -109,6 +110,7 @@ type chore struct {
 	pressing  func() bool // if it is set and true, a failure is followed by no rest
 	notBefore time.Duration
 	refused   bool // the bucket did not take its last upload
+	failure   Failure
 }
 
 // NewKeeper returns a Keeper for a group of a cluster that has a bucket.
@@ -118,6 +120,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *admit.Sched
 	k.chores = append(k.chores,
 		chore{name: "reopening", run: k.reopen},
 		chore{name: "watch", run: k.watch, pressing: func() bool { return k.Health().Searching() }},
+		chore{name: "check of a suspect", run: k.checkSuspect},
 		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
 		chore{name: "search for labels", run: k.takeTablesBack},
 		chore{name: "handover", run: k.handOverInTurn},
@@ -142,6 +145,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *admit.Sched
 func (t *Tier) newKeeper(g Group, editor *catalog.Editor, scheduler *admit.Scheduler, task catalog.Task) *Keeper {
 	k := &Keeper{tier: t, group: g, editor: editor, scheduler: scheduler, task: task, rivals: rivals{latest: map[uint64]sighting{}}}
 	k.clusterID, k.folder = g.ID()
+	k.suspects.reads = map[string]int{}
 	k.sweeper.keeper, k.merger.keeper, k.importer.keeper = k, k, k
 	k.chores = []chore{{name: "tidying", run: k.tidy}}
 	return k
@@ -160,16 +164,24 @@ func (k *Keeper) Step() (worked bool, err error) {
 			continue
 		}
 		did, failure := k.do(c)
-		if failure != nil && !errors.Is(failure, catalog.ErrOvertaken) && !errors.Is(failure, errUnmarked) {
+		if failure == nil || errors.Is(failure, catalog.ErrOvertaken) || errors.Is(failure, errUnmarked) {
+			c.failure = Failure{}
+		} else {
+			c.failure.Note(k.tier.Runtime.Elapsed(), fmt.Errorf("cold %s: %w", c.name, failure))
 			if c.pressing == nil || !c.pressing() {
 				c.notBefore = k.tier.Runtime.Elapsed() + k.ages.retry
 			}
-			err = errors.Join(err, fmt.Errorf("cold %s: %w", c.name, failure))
+			err = errors.Join(err, c.failure.last)
 		}
 		worked, c.refused = worked || did && failure == nil, errors.Is(failure, objstore.ErrNotPut)
 	}
 	k.firstLook = nil
-	k.health.update(func(h *Health) { h.Refused = slices.ContainsFunc(k.chores, func(c chore) bool { return c.refused }) })
+	k.health.update(func(h *Health) {
+		h.Refused, h.Stuck = false, nil
+		for _, c := range k.chores {
+			h.Refused, h.Stuck = h.Refused || c.refused, cmp.Or(h.Stuck, c.failure.Lasting())
+		}
+	})
 	return worked, err
 }
 

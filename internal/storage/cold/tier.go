@@ -102,6 +102,8 @@ func (b servingBucket) ReadAt(name string, p []byte, offset int64) error {
 	err := b.Bucket.ReadAt(name, p, offset)
 	if err == nil {
 		b.tier.answered.Add(1)
+	} else if b.Bucket == b.tier.Bucket {
+		b.tier.probe.noteRead(failedRead{name, offset, len(p)}, err)
 	}
 	if errors.Is(err, bucket.ErrNotFound) && b.tier.Former != nil {
 		if former := b.tier.Former(); former != "" && b.tier.HomeOf(segment{Source: former}).ReadAt(name, p, offset) == nil {
