@@ -43,11 +43,11 @@ func newRevokeCommand() *cobra.Command {
 		} else if len(hosts) == 0 {
 			return usagef("name a host, or give --tokens-since")
 		}
-		done, err := revoke(cmd.Context(), *conn, request)
+		done, err := revoke(cmd, *conn, request)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusConflict {
 			// A node cannot carry out the revocation of a host that it shares with control's leader.
 			if conn.urls = otherControlURLs(cmd.Context(), *conn, hosts); len(conn.urls) > 0 {
-				if done, err = revoke(cmd.Context(), *conn, request); err != nil {
+				if done, err = revoke(cmd, *conn, request); err != nil {
 					err = fmt.Errorf("%w\nThe other members of control did not do it either: %w", refusal, err)
 				}
 			}
@@ -60,13 +60,15 @@ func newRevokeCommand() *cobra.Command {
 	return cmd
 }
 
-func revoke(ctx context.Context, conn connection, request cluster.RevokeRequest) (done api.Revoked, _ error) {
+func revoke(cmd *cobra.Command, conn connection, request cluster.RevokeRequest) (done cluster.Revoked, _ error) {
 	c, err := conn.openToManage()
 	if err != nil {
 		return done, err
 	}
 	defer c.Close()
-	err = c.Call(ctx, http.MethodPost, "/v1/revoke", request, &done)
+	if err = c.Call(cmd.Context(), http.MethodPost, "/v1/revoke", request, &done); err == nil {
+		warnOfUnreached(cmd, c, done.Nodes)
+	}
 	return done, err
 }
 
@@ -97,7 +99,7 @@ func otherControlURLs(ctx context.Context, conn connection, hosts []string) (url
 	return urls
 }
 
-func describeRevoked(out io.Writer, request cluster.RevokeRequest, done api.Revoked) {
+func describeRevoked(out io.Writer, request cluster.RevokeRequest, done cluster.Revoked) {
 	for _, name := range done.Tokens {
 		fmt.Fprintf(out, "Token %s is revoked.\n", name)
 	}
@@ -114,12 +116,18 @@ func describeRevoked(out io.Writer, request cluster.RevokeRequest, done api.Revo
 	for _, host := range done.Unmatched {
 		fmt.Fprintf(out, "The certificates of %s are revoked, but no node has joined with one. A host's name is that of its folder in hosts/.\n", host)
 	}
-	describeUnreached(out, done.Unreached)
 }
 
-func describeUnreached(out io.Writer, nodes []string) {
-	if len(nodes) > 0 {
-		fmt.Fprintf(out, "The revocation may not have reached %s. A node that runs learns of it from control or, through any store, from the cold store. "+
-			"Stop one that clients can reach and that reaches neither.\n", strings.Join(nodes, ", "))
+// warnOfUnreached follows a revocation, and names the nodes that may lack it, but for those that it has cut off.
+func warnOfUnreached(cmd *cobra.Command, c *client.Client, cutOff []string) {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+	defer cancel()
+	var unreached api.Unreached
+	if err := c.Call(ctx, http.MethodGet, "/v1/unreached", nil, &unreached); err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The revocation is made, but which nodes it has reached is not known: %v\n", err)
+	} else if nodes := slices.DeleteFunc(unreached.Nodes, func(name string) bool { return slices.Contains(cutOff, name) }); len(nodes) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The revocation may not have reached %s. A node that runs learns of it from control or, through any store, "+
+			"from the cold store. Stop one that clients can reach and that reaches neither.\n", strings.Join(nodes, ", "))
 	}
 }

@@ -103,9 +103,10 @@ func formatOr(t time.Time, unset string) string {
 func newTokenRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a token on every node, and stop its queries", Args: positional(1, 1, "the name of one token")}
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		var done api.RevokedToken
-		err := c.Call(cmd.Context(), http.MethodDelete, tokenPath(args[0]), nil, &done)
-		describeUnreached(cmd.OutOrStdout(), done.Unreached)
+		err := c.Call(cmd.Context(), http.MethodDelete, tokenPath(args[0]), nil, nil)
+		if err == nil {
+			warnOfUnreached(cmd, c, nil)
+		}
 		return err
 	})
 }

@@ -8,7 +8,7 @@
 
 **Fix.** While control is silent, and once at its start, a store reads the revocations that the cold store's record has beyond its view. Every node asks up to 8 stores for those, and for the tokens of a newer view.
 That covers revoked hosts too. Control's next answer ends this hearsay, since an operator may have dropped the order.
-A revocation waits up to 3 s for every node to confirm it, and its answer names the rest.
+The command then asks every node to confirm it within 3 s, and names the rest. That list was first a part of the order's answer, which a test refused: a repeated order gets the same answer.
 
 **Not taken.** A lease on tokens would bound the case in which a side reaches neither control nor the cold store. It would also stop all reads while control is down, which is promised not to happen.
 

@@ -756,7 +756,7 @@ paths:
             schema: {$ref: "#/components/schemas/TokenGrant"}
             example: {scope: read, sha256: 0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef}
       responses: *object
-    delete: {summary: "Revoke a token and stop its queries. `unreached` names the nodes that may not know yet", x-scope: admin, responses: *object}
+    delete: {summary: Revoke a token and stop its queries, x-scope: admin, responses: *object}
   /v1/revoke:
     post:
       summary: Revoke the certificates of hosts, and the tokens created since some time
@@ -773,6 +773,8 @@ paths:
                 tokens_since: {type: string, format: date-time}
             example: {hosts: [db9.example.net]}
       responses: *object
+  /v1/unreached:
+    get: {summary: "The `nodes` that do not confirm within 3 s that they know of every revocation", x-scope: admin, responses: *object}
   /v1/queries:
     get: {summary: "The running `queries` of all routers, and the `silent` routers", x-scope: admin, responses: *object}
   /v1/queries/{id}:

@@ -51,17 +51,10 @@ type TokenList struct {
 	Tokens []TokenInfo `json:"tokens"`
 }
 
-// RevokedToken and Revoked answer revocations. Unreached names the nodes that have not said that they know of one.
-type (
-	RevokedToken struct {
-		Name      string   `json:"name"`
-		Unreached []string `json:"unreached,omitempty"`
-	}
-	Revoked struct {
-		cluster.Revoked
-		Unreached []string `json:"unreached,omitempty"`
-	}
-)
+// Unreached names the nodes that may lack a revocation. That changes, so it is no part of the answer that a repeated order gets again.
+type Unreached struct {
+	Nodes []string `json:"nodes"`
+}
 
 type tokens struct {
 	control Control
@@ -77,6 +70,7 @@ func TokenRoutes(control Control, peers *rpc.Endpoint) []Route {
 		{"PUT /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, t.grant)},
 		{"DELETE /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, withTicket(control, t.revoke))},
 		{"POST /v1/revoke", auth.Admin, answerJSON(http.StatusOK, t.shutOut)},
+		{"GET /v1/unreached", auth.Admin, answerJSON(http.StatusOK, t.unreached)},
 	}
 }
 
@@ -123,20 +117,20 @@ func (t tokens) grant(r *http.Request) (any, error) {
 
 func (t tokens) revoke(r *http.Request) (any, error) {
 	name := r.PathValue("name")
-	if err := adminOf(t.control, r).Token(cluster.TokenRequest{Token: cluster.Token{Name: name}, Revoke: true}); err != nil {
-		return nil, err
-	}
-	return RevokedToken{name, t.unreached(nil)}, nil
+	return map[string]string{"name": name}, adminOf(t.control, r).Token(cluster.TokenRequest{Token: cluster.Token{Name: name}, Revoke: true})
 }
 
-// unreached waits briefly until every node but some has all that control has committed, and names those that have not said so.
-func (t tokens) unreached(spared []string) []string {
+// unreached waits briefly until every node has all that control has committed, and names those that have not said so.
+func (t tokens) unreached(*http.Request) (any, error) {
 	const patience, atOnce = 3 * time.Second, 256
-	view, unconfirmed := t.control.Fresh(patience)
-	nodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Retired || slices.Contains(spared, n.Name) })
+	view, err := t.control.Fresh(patience)
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Retired })
 	names := make([]string, len(nodes))
 	_ = sched.Parallel(sched.Real{}, len(nodes), atOnce, func(i int) error {
-		reached := !nodes[i].Down && unconfirmed == nil
+		reached := !nodes[i].Down
 		if reached && view.Format >= cluster.FormatRevocations {
 			reached, _ = rpc.AskJSON[bool](t.peers, view.Callee(&nodes[i]), rpc.KindReached, patience, view.Revision) // Silence is a no.
 		}
@@ -145,7 +139,7 @@ func (t tokens) unreached(spared []string) []string {
 		}
 		return nil
 	})
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	return Unreached{slices.DeleteFunc(names, func(name string) bool { return name == "" })}, nil
 }
 
 func fitsNanoseconds(t time.Time) bool { return t.Unix() > 0 && time.Unix(0, t.UnixNano()).Equal(t) }
@@ -171,9 +165,5 @@ func (t tokens) shutOut(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	done, err := adminOf(t.control, r).Revoke(request)
-	if err != nil {
-		return nil, err
-	}
-	return Revoked{done, t.unreached(done.Nodes)}, nil
+	return adminOf(t.control, r).Revoke(request)
 }

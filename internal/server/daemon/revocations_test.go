@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -16,17 +17,22 @@ func TestNodesThatMissedARevocationAreNamedAndLearnOfItFromTheColdStore(t *testi
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Controls: 1, Stores: 3, Routers: 2, Secure: true})
 	revoked, kept := grant(t, c, "revoked", auth.Read), grant(t, c, "kept", auth.Read)
-	grant(t, c, "first", auth.Read)
 	near, router, store := c.WithRole(cluster.Router)[0], c.WithRole(cluster.Router)[1], c.WithRole(cluster.Store)[0]
 	admin := localtest.Client(t, c).Node(near.HTTP)
-	var done api.RevokedToken
-	must(t, admin.Call(t.Context(), http.MethodDelete, "/v1/tokens/first", nil, &done))
+	var unreached api.Unreached
+	localtest.Eventually(t, func() error {
+		if err := admin.Call(t.Context(), http.MethodGet, "/v1/unreached", nil, &unreached); err != nil || len(unreached.Nodes) == 0 {
+			return err
+		}
+		return fmt.Errorf("the grants have not reached %v", unreached.Nodes)
+	})
 	// A node that stops has saved its view, and misses all that follows.
 	router.Stop()
 	store.Stop()
-	must(t, admin.Call(t.Context(), http.MethodDelete, "/v1/tokens/revoked", nil, &done))
-	if !slices.Contains(done.Unreached, router.Name) || !slices.Contains(done.Unreached, store.Name) || slices.Contains(done.Unreached, near.Name) {
-		t.Errorf("it has not reached %v", done.Unreached)
+	must(t, admin.Call(t.Context(), http.MethodDelete, "/v1/tokens/revoked", nil, nil))
+	must(t, admin.Call(t.Context(), http.MethodGet, "/v1/unreached", nil, &unreached))
+	if !slices.Contains(unreached.Nodes, router.Name) || !slices.Contains(unreached.Nodes, store.Name) || slices.Contains(unreached.Nodes, near.Name) {
+		t.Errorf("it has not reached %v", unreached.Nodes)
 	}
 	for _, p := range slices.Concat(c.WithRole(cluster.Control), c.WithRole(cluster.Store)[1:], []*local.Process{near}) {
 		p.Kill()
