@@ -12,10 +12,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
-// A store reads historyPagesAtOnce pages of the history of readings at a time.
+// A store reads historyPagesAtOnce pages of the history of readings at a time, and as many that may wait for the cold store.
 const historyPagesAtOnce = 8
 
 var (
@@ -24,8 +25,14 @@ var (
 )
 
 func (s *Store) serveHistory() {
-	turns := sched.NewSemaphore(s.rt, historyPagesAtOnce)
+	hotTurns, coldTurns := sched.NewSemaphore(s.rt, historyPagesAtOnce), sched.NewSemaphore(s.rt, historyPagesAtOnce)
 	s.agent.Endpoint.HandleBlocking(rpc.KindOldValues, leaderCall(s, func(m *machine, call query.HistoryCall) (query.HistoryPage, error) {
+		turns := hotTurns
+		if call.Probe {
+			return m.readHistory(call)
+		} else if len(cold.Touched(m.Catalog(), call.Selector())) > 0 {
+			turns = coldTurns
+		}
 		if !turns.Acquire(1, readTimeout) {
 			return query.HistoryPage{}, errHistoryBusy
 		}
@@ -58,7 +65,7 @@ func (m *machine) readHistory(call query.HistoryCall) (page query.HistoryPage, _
 	}
 	defer snap.Release()
 	source, sel, c := &pageSource{machine: m, snapshot: snap, doubts: doubts}, call.Selector(), snap.catalog
-	if err := source.Whole(sel); err != nil {
+	if err := source.Whole(sel); err != nil || call.Probe {
 		return page, err
 	}
 	// An annex keeps its changes for a while after a segment has taken them.
