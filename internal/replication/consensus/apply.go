@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -134,6 +135,8 @@ func (a *applier) putsOffReplay() bool {
 	r := a.r
 	group := r.host.group(r.Group)
 	switch {
+	case !r.leading && r.readers == 0 && (r.ticks == 0 || r.capacity.footing.sizing) && r.Group != cluster.ControlGroup:
+		return true // Its machine may not fit.
 	case prefers(group, r.ID):
 		return false
 	case r.leading:

@@ -15,19 +15,23 @@ import (
 type capacity struct {
 	// These are a leader's, and any task may read them.
 	cramped  atomic.Bool   // the group has no room for points
-	crowding atomic.Uint64 // the highest Crowding of the followers that answer
+	crowding atomic.Uint64 // the highest Crowding of the followers
 
 	sparing     bool  // a majority can log without the members whose disks are overfull
 	leadersBulk int64 // the size of the leader's machine as last heard, or 0 in the leader itself
+	heardLeader bool
+	footing     footing
+	// heardAtBulk is the size of a leader's machine when it last heard each follower.
+	heardAtBulk map[uint64]int64
 }
 
 // lead updates the capacity of a leader. It is called at each tick.
 func (c *capacity) lead(view *cluster.View, group *cluster.Group, members durable.Membership, p *peers) {
-	c.crowding.Store(uint64(p.worstCrowding()))
 	c.leadersBulk = 0
 	if group == nil {
 		return
 	}
+	c.crowding.Store(uint64(c.worstCrowding(group, p)))
 	c.sparing = members.Majority(func(id uint64) bool { return !p.isOverfull(id) && p.logs(id) })
 	c.cramped.Store(slices.ContainsFunc(members.Voting(), p.isOverfull) && !c.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
 		node := view.Node(m.Node)
@@ -35,11 +39,30 @@ func (c *capacity) lead(view *cluster.View, group *cluster.Group, members durabl
 	}))
 }
 
+// worstCrowding returns the highest Crowding among the peers. One that is silent must later apply all that comes meanwhile. So its last
+// word holds until control replaces it, but for while the machine is well below its size of then.
+func (c *capacity) worstCrowding(group *cluster.Group, p *peers) (worst Crowding) {
+	const shrunk = 0.9
+	if c.heardAtBulk == nil {
+		c.heardAtBulk = map[uint64]int64{}
+	}
+	for _, m := range group.Members {
+		if _, known := c.heardAtBulk[m.Replica]; !known || !p.silent(m.Replica) {
+			c.heardAtBulk[m.Replica] = c.footing.bulk
+		}
+		if !p.silent(m.Replica) || !m.Leaving && float64(c.footing.bulk) >= shrunk*float64(c.heardAtBulk[m.Replica]) {
+			worst = max(worst, p.said(m.Replica).crowding)
+		}
+	}
+	return worst
+}
+
 // follow updates the capacity of a follower at each tick. leader is 0 if there is none.
 func (c *capacity) follow(leader uint64, p *peers) {
 	c.crowding.Store(0)
+	clear(c.heardAtBulk)
 	if leader != 0 {
-		c.leadersBulk = int64(p.said(leader).bulk) * bulkUnit
+		c.leadersBulk, c.heardLeader = int64(p.said(leader).bulk)*bulkUnit, true
 	}
 }
 
@@ -51,5 +74,5 @@ func (c *capacity) withholds(m *pb.Message, p *peers) bool {
 // HasRoom reports whether the group that the replica leads can take points.
 func (r *Replica) HasRoom() bool { return !r.capacity.cramped.Load() }
 
-// FollowersCrowding returns the highest Crowding among the followers that answer this leader.
+// FollowersCrowding returns the highest Crowding among this leader's followers.
 func (r *Replica) FollowersCrowding() Crowding { return Crowding(r.capacity.crowding.Load()) }

@@ -15,10 +15,11 @@ const (
 	// replaying applies a backlog, in the time that live writes leave.
 	replaying
 	// logOnly logs, syncs and votes like the others, but applies nothing: it copies the leader's checkpoints. A
-	// follower rests so for one of three reasons:
+	// follower rests so for one of four reasons:
 	//   - It is a spare, and the others cover for it.
 	//   - It has restarted behind, and skips to a checkpoint of the leader's.
 	//   - It is outrun: it applies more slowly than the leader does.
+	//   - Its machine has outgrown its node's memory.
 	logOnly
 )
 
@@ -44,6 +45,7 @@ type situation struct {
 	spare          bool // control's layout has it outside the majority that applies
 	called         bool // it is to take over from a leader that lives, at the wish of control or of that leader
 	full           bool // its disk has no room for a copy beside the files that it replaces
+	outgrown       bool // its node has no memory for its machine
 	borrows        bool // its machine has to finish a download, and then take a checkpoint
 	open           bool // its machine is open
 	lagging        bool // its machine is far behind
@@ -86,6 +88,8 @@ func (s rester) next(in situation) rester {
 	// After a stop of all nodes, a spare's replay would only slow down that of the member which is to cover for it.
 	coverComes := s.maySkip && in.leaderFit && in.leader.cover == behind
 	switch {
+	case in.outgrown && in.leaderFit:
+		s.duty = logOnly
 	case s.duty == logOnly && in.committed > in.applied && in.now-in.savedAt > overdueTicks:
 		s.awakeTicks = min(max(2*s.awakeTicks, overdueTicks), maxAwakeTicks)
 		s.restAt = in.now + s.awakeTicks

@@ -176,16 +176,6 @@ func (p *peers) cover(voters []uint64, without uint64, own standing) (cover stan
 // sought reports whether a caller has just asked a peer who leads.
 func (p *peers) sought(id uint64) bool { return p.heard[id].sought && !p.silent(id) }
 
-// worstCrowding returns the highest Crowding among the peers that are not silent.
-func (p *peers) worstCrowding() (worst Crowding) {
-	for id, a := range p.heard {
-		if !p.silent(id) {
-			worst = max(worst, a.crowding)
-		}
-	}
-	return worst
-}
-
 // needless reports whether a message to a data group's follower can be dropped, because that follower has just
 // acknowledged entries and so both sides know that the other is alive. It applies to a heartbeat that confirms no read,
 // and to the empty append that the library sends for each answer to a heartbeat while entries are on their way.

@@ -38,7 +38,7 @@ type remark struct {
 	coverSilent bool
 	room        room     // from a follower, how full its disk is
 	stuck       bool     // from a follower, its log takes no writes
-	crowding    Crowding // from a follower, how short of memory its node is
+	crowding    Crowding // how short of memory its node is
 	sought      bool     // from a follower, a caller has just asked it who leads
 	willing     bool     // from a follower, it would take the lead, if only to pass it on
 	shaky       bool     // with a vote, see prover.shaky
@@ -60,7 +60,7 @@ type remark struct {
 
 // disabled reports whether the replica could not serve even after a replay.
 func (r *Replica) disabled() bool {
-	return r.health.condition == unable || r.peers.isOverfull(r.ID) || r.machine == nil || r.Files.folder.HasDamage()
+	return r.health.condition == unable || r.peers.isOverfull(r.ID) || r.machine == nil || r.Files.folder.HasDamage() || r.capacity.footing.outgrown
 }
 
 func (r *Replica) standing() standing {
@@ -123,10 +123,10 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
 	a.round, a.delay = r.recorder.roundFor(m), max(r.health.expected, r.delay)
 	a.queued, a.spare = r.peers.takeQueued(m.GetTo()), r.health.spare
-	if machine, ok := r.machine.(bulky); ok && r.leading {
-		a.bulk = uint64(machine.Bulk() / bulkUnit)
-	} else if ok {
-		a.crowding = machine.Crowding()
+	if machine, ok := r.machine.(bulky); ok {
+		if a.crowding = machine.Crowding(); r.leading {
+			a.bulk = uint64(machine.Bulk() / bulkUnit)
+		}
 	}
 	if !r.leading {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.placer.sought()

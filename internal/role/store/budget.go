@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,15 +34,14 @@ const (
 	refusingFor = time.Minute
 	// meterBytes is what a meter takes beside its id.
 	meterBytes = 40
-	// The shares are of what is left after the program, its heap and the fresh points, which take fixedBytes however few meters there are.
-	fixedBytes = 128 << 20
 )
 
 // budget is a store's limit on its meters.
 type budget struct {
-	memory  atomic.Int64 // the memory that the shares apply to; 0 while it is not known
-	awake   atomic.Int64 // the bytes of the meters if no replica rested, as of the last report
-	refused atomic.Int64 // points
+	memory    atomic.Int64 // the memory that the shares apply to; 0 while it is not known
+	awake     atomic.Int64 // the bytes of the meters if no replica rested, as of the last report
+	refused   atomic.Int64 // points
+	described atomic.Bool  // there has been a report
 	// refusingUntil is when the last refusal stops counting against the cluster's health.
 	refusingUntil atomic.Int64
 	trickle       sched.Pacer
@@ -88,10 +88,19 @@ func (m *machine) Crowding() consensus.Crowding {
 		return uncrowded
 	case !m.store.metersExceed(movedShare):
 		return crowded
-	case float64(max(m.store.shared.MeterBytes(), m.store.budget.awake.Load())) < (movedShare+restingShare)*float64(m.store.budget.memory.Load()):
+	case max(m.store.shared.MeterBytes(), m.store.budget.awake.Load()) < m.MostBulk():
 		return overcrowded
 	}
 	return full
+}
+
+// MostBulk tells the replicas how much their meters may take together, while they are awake.
+func (m *machine) MostBulk() int64 {
+	memory := m.store.budget.memory.Load()
+	if memory <= 0 && m.store.budget.described.Load() {
+		return math.MaxInt64
+	}
+	return int64((movedShare + restingShare) * float64(memory))
 }
 
 // Bulk tells the followers what the group's meters take.
@@ -100,7 +109,8 @@ func (m *machine) Bulk() int64 { return m.engine.MeterBytes() }
 // describeBudget takes the store's memory from a report, and adds the problems of a store that is at its limit.
 func (s *Store) describeBudget(report *cluster.Report) {
 	memory := report.Usage.MemoryLimit
-	s.budget.memory.Store(memory - min(fixedBytes, memory/3))
+	s.budget.memory.Store(report.Usage.MeterMemory())
+	s.budget.described.Store(true)
 	awake := s.host.BulkAwake()
 	s.budget.awake.Store(awake)
 	// While reads hold much, points are flushed sooner. While the hot tier does, reads wait and caches shrink.
