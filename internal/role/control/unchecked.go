@@ -33,11 +33,17 @@ func (l *leader) recordUnchecked(d *draft) error {
 	return nil
 }
 
+// keepsSoundCopy reports whether a member has set its replica aside with all that it had, as when its history and its leader's have
+// parted. Its disk has then forgotten nothing, and salvage finds whatever the group lacks of it.
+func keepsSoundCopy(report *cluster.Report, m cluster.Member) bool {
+	return report != nil && slices.ContainsFunc(report.Aside, func(a cluster.AsideReport) bool { return a.Replica == m.Replica && a.Sound })
+}
+
 // unchecked returns a group's next record, and whether the one before has ended in a loss.
 func unchecked(g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report) (next cluster.Unchecked, lost bool) {
 	bad := 0
 	for _, m := range g.Members {
-		if !view.Intact(m) {
+		if !view.Intact(m) && !keepsSoundCopy(reports[m.Node], m) {
 			bad++
 		}
 	}
