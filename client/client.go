@@ -202,6 +202,9 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)
 	}
+	if version, _ := ctx.Value(basisKey{}).(string); version != "" {
+		req.Header.Set("Wattshed-Version-Of-Labels", version)
+	}
 	if r.ticket != "" {
 		req.Header.Set("Wattshed-Ticket", r.ticket)
 	}

@@ -43,7 +43,7 @@ type Runs struct {
 	// Fields and Labels name the columns of each Run.
 	Fields, Labels []string
 	// Basis has the versions of the labels and exchanges that the rows depend on, and a field's kind. Answers that differ in none of
-	// these fit together.
+	// these, but for the one named version, fit together.
 	Basis map[string]string
 
 	body   io.ReadCloser // nil once the answer has ended
@@ -165,6 +165,16 @@ func (r *Runs) learn(extent Extent, err error) error {
 		r.extent = extent
 	}
 	return err
+}
+
+type basisKey struct{}
+
+// Onward returns a context whose reads use the same labels and exchanges as this answer, where the cluster still can. Their Basis shows that.
+func (r *Runs) Onward(ctx context.Context) context.Context {
+	if version := r.Basis["version"]; version != "" {
+		return context.WithValue(ctx, basisKey{}, version)
+	}
+	return ctx
 }
 
 // Run returns the current run. Next overwrites it and its columns.

@@ -6,14 +6,13 @@ Testers got wrong answers beside imports and from routers that had been paused. 
 
 The request's context carries an instant, which the first plan that needs the files fills. A read that needs none still never asks the first group.
 
-A SQL scan makes several requests, perhaps to several routers. Two ways were weighed, and neither was timed.
+A SQL scan makes several requests, perhaps to several routers. This was a scan of 25,000 meters, beside three imports a second.
 
-| Way | For | Against |
-|---|---|---|
-| A request names the version that it wants | No scan fails | The catalog keeps only the current file's name, so a client would have to name objects in the bucket |
-| An answer states its basis, and the scan compares | No new trust, and it covers kinds too | A scan of over 20,000 meters fails if an import comes within it |
-
-The second was taken.
+| Way | Outcome |
+|---|---|
+| An answer states its basis, and the scan fails if two differ | No answer was wrong, but in 20 s only 3 succeeded, and in another run none. A fleet's bill would fail at any import |
+| A request names the files | A client would name objects in the bucket. Not built |
+| A request names the version, which the first group's leader remembers for an hour | Taken, with the first as its check. A new leader, an older program and a token that is limited by labels give the current version, and the scan then fails |
 
 ## The view
 

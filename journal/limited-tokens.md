@@ -20,7 +20,7 @@ A plain filter was the first guess, and is not enough. These are the ways in whi
 
 For the newest row, two simpler ways were rejected. To drop a foreign row loses a meter whose clock runs ahead into its next retailer's time. To have the router ask again costs a call for each meter of a mass switch.
 
-Energy in own time still depends on the readings just outside it, since otherwise the retailers' shares would not add up to the register.
+Energy in own time at first depended on the readings just outside it, so that the retailers' shares added up to the register. [That gave those readings away](bugs/energy-gave-away-the-next-retailers-reading.md).
 
 The seeded test found two bugs in the first version. A page of newest rows could end within a meter, and the second reading then missed the time between two pages (1 seed in 400), so such pages now keep meters whole.
 A feed whose prefix lay outside the token's had no view, and panicked. A third was found by reading: PromQL's pooled sums have steps with an origin, which a sum over tested meters cannot have.

@@ -19,8 +19,10 @@ func scanEnergy(t *testing.T, field string, unconfirmed bool, versions ...int) e
 		}
 		w.Header().Set("Content-Type", "application/vnd.wattshed.columns")
 		const ending = `{"from":0,"to":0,"complete":true}`
-		fmt.Fprintf(w, "WSCOLS1\n"+`{"basis":{"exchanges":"%d"}}`+"\nW%c\x00\x00\x00%sE%[3]s", versions[0], len(ending), ending)
-		versions = versions[1:]
+		fmt.Fprintf(w, "WSCOLS1\n"+`{"basis":{"exchanges":"%d","version":"9"}}`+"\nW%c\x00\x00\x00%sE%[3]s", versions[0], len(ending), ending)
+		if versions = versions[1:]; len(versions) == 0 && r.Header.Get("Wattshed-Version-Of-Labels") != "9" {
+			t.Error("the second request does not name the first one's version")
+		}
 	}))
 	defer router.Close()
 	meters := filter{column: column{Holds: holdsMeter}, Test: "="}

@@ -58,7 +58,7 @@ func spellNanos(t int64) string { return spell(time.Unix(0, t)) }
 // checkBasis fails if an answer does not fit together with the scan's earlier ones.
 func (s *scan) checkBasis(basis map[string]string) error {
 	for name, version := range basis {
-		if earlier, used := s.basis[name]; used && earlier != version {
+		if earlier, used := s.basis[name]; used && earlier != version && name != "version" {
 			return &failure{overtaken, fmt.Sprintf("the %s changed during the scan", name), "Run the query again."}
 		}
 		s.basis[name] = version

@@ -82,6 +82,9 @@ func (s *scan) endCalendar(q *client.Query) error {
 // each passes on an answer's runs, and what it says of itself. A loss ends it before any row that it may affect.
 func (s *scan) each(runs *client.Runs, use func(*client.Run) error) error {
 	defer runs.Close()
+	if s.basis["version"] == "" {
+		s.ctx = runs.Onward(s.ctx)
+	}
 	if err := s.checkBasis(runs.Basis); err != nil {
 		return err
 	}

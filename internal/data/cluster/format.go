@@ -80,6 +80,9 @@ const FormatProbes Format = 6
 // FormatRevocations has the calls by which nodes learn of revocations without control, and say whether they have.
 const FormatRevocations Format = 6
 
+// FormatOwnEnergy has reports of energy that count only the readings of a limited reader's own time.
+const FormatOwnEnergy Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

@@ -58,6 +58,8 @@ type question struct {
 	Exchanges bool `json:",omitempty"`
 	// Own leaves out the meters that never pass all of these lists of values.
 	Own []plan.Test `json:",omitempty"`
+	// At, if set, asks for the labels as they were while that was the Last version. A leader that cannot tell gives the current ones.
+	At uint64 `json:",omitempty"`
 }
 
 // NextVersion returns the number of the version that the next import will make.
@@ -66,14 +68,20 @@ func NextVersion(caller Caller) (uint64, error) {
 	return max(listing.Number, listing.Current.Last) + 1, err // A leader from before cluster format 5 gives only the first.
 }
 
-// Describe returns a Listing with no rows. The labels' file is opened only for their names, which it lacks otherwise.
-func Describe(caller Caller, names bool, timeout time.Duration) (Listing, error) {
-	return ask(caller, question{NumberOnly: !names}, timeout)
+// Describe returns a Listing with no rows. The labels' file is opened only for their names, which it lacks otherwise. It is
+// of the moment at which a version was the Last, if that is not 0 and the leader still has it.
+func Describe(caller Caller, at uint64, names bool, timeout time.Duration) (Listing, error) {
+	return ask(caller, question{NumberOnly: !names, At: at}, timeout)
 }
 
 // List returns the rows of the first of the selected meters, and of at most limit.
 func List(caller Caller, sel point.Selector, limit int) (Listing, error) {
-	return ask(caller, question{Keys: keysOf(sel), Limit: limit}, listTimeout)
+	return ListAt(caller, 0, sel, limit)
+}
+
+// ListAt is List for a version, as Describe takes it.
+func ListAt(caller Caller, at uint64, sel point.Selector, limit int) (Listing, error) {
+	return ask(caller, question{Keys: keysOf(sel), Limit: limit, At: at}, listTimeout)
 }
 
 // ListExchanges is List for the exchanges.
@@ -118,6 +126,9 @@ func (s *Service) List(leader Leader, body []byte) ([]byte, error) {
 	listing.Current = Current{Last: catalog.LastLabelled(c).LabelVersion, Exchanges: versionOf(catalog.TableOf(c, true))}
 	if file := catalog.LabelsOf(c); file.Facts {
 		listing.Current.Facts = versionOf(file)
+	}
+	if !asked.Exchanges {
+		listing = s.recent.choose(s.rt, listing, asked.At)
 	}
 	if listing.Number > 0 && !asked.NumberOnly {
 		if err := s.fill(&listing, asked); err != nil {

@@ -45,11 +45,12 @@ type Service struct {
 	// busy guards imports and their fields.
 	busy    *sched.Semaphore
 	imports map[uint64]*staging
+	recent  recent
 }
 
 // NewService returns a Service that keeps batches in a store's folder, and reads the versions that open gives it.
 func NewService(rt sched.Runtime, fs disk.FS, open func(labels.Version) (*labels.File, error)) *Service {
-	return &Service{rt, fs, open, sched.NewSemaphore(rt, 1), map[uint64]*staging{}}
+	return &Service{rt, fs, open, sched.NewSemaphore(rt, 1), map[uint64]*staging{}, recent{byLast: map[uint64]recentVersion{}}}
 }
 
 // step is the first line of a call of rpc.KindRelabel. Unless it commits, a batch follows. Each may be repeated.

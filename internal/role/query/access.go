@@ -78,17 +78,17 @@ func (r *roll) callOwn(history []labels.Row) bool {
 		}
 	}
 	r.labelled = !judged.Blank
-	for own := range s.ownTime(history) {
+	for own := range s.ownTime(history, s.span) {
 		r.addStay(judged, own.From, own.To)
 	}
 	return r.settle()
 }
 
-// ownTime yields the parts of the survey's span in which a meter may be seen, in order.
-func (s *survey) ownTime(history []labels.Row) iter.Seq[point.Span] {
+// ownTime yields the parts of a span in which a meter may be seen, in order.
+func (s *survey) ownTime(history []labels.Row, within point.Span) iter.Seq[point.Span] {
 	return func(yield func(point.Span) bool) {
 		for i := range history {
-			own := point.Span{From: max(s.span.From, history[i].From), To: s.span.To}
+			own := point.Span{From: max(within.From, history[i].From), To: within.To}
 			if i+1 < len(history) {
 				own.To = min(own.To, history[i+1].From)
 			}

@@ -82,7 +82,7 @@ func (n *network) checkSeries(t *testing.T, q plan.Plan, _ []string) {
 	}
 }
 
-// checkOwnBreaks wants those of the breaks that the same filter gives by hand whose readings are both own.
+// checkOwnBreaks wants those of the breaks that the same filter gives by hand whose steps are wholly own.
 func (n *network) checkOwnBreaks(t *testing.T, q plan.Plan, _ []string) {
 	list := func(q plan.Plan, access plan.Access) (breaks []string) {
 		a := must(n.reader.Run(query.WithAccess(t.Context(), access), q.Reduced(plan.Breaks{Field: 2})))
@@ -90,7 +90,10 @@ func (n *network) checkOwnBreaks(t *testing.T, q plan.Plan, _ []string) {
 		for rows := must(a.Next()); rows != nil; rows = must(a.Next()) {
 			for i, at := range rows.Times {
 				meter := string(rows.Meter)
-				if access.IsLimited() || n.owns(querytest.Point{Meter: meter, Time: at}) && n.owns(querytest.Point{Meter: meter, Time: a.EndOf(rows, i)}) {
+				leaves := slices.ContainsFunc(n.labels, func(l querytest.LabelRow) bool {
+					return l.Meter == meter && at < l.From && l.From <= a.EndOf(rows, i) && !n.owns(querytest.Point{Meter: meter, Time: l.From})
+				})
+				if access.IsLimited() || n.owns(querytest.Point{Meter: meter, Time: at}) && !leaves {
 					breaks = append(breaks, fmt.Sprint(meter, " ", at))
 				}
 			}

@@ -49,9 +49,9 @@ func (r *Reader) newSurvey(ctx context.Context, q *plan.Plan, p program, deadlin
 	if namesLabels || usesFacts {
 		current, err := instantOf(ctx).tablesOf(namesLabels, func() (labelling.Listing, error) {
 			if namesLabels {
-				return r.currentLabels(true, min(pageTimeout, deadline.Left()))
+				return r.currentLabels(ctx, true, min(pageTimeout, deadline.Left()))
 			}
-			return r.currentFacts(deadline)
+			return r.currentFacts(ctx, deadline)
 		})
 		if err != nil {
 			return nil, err
@@ -69,6 +69,7 @@ func (r *Reader) newSurvey(ctx context.Context, q *plan.Plan, p program, deadlin
 	if s.isExtended() && view.Format < cluster.FormatPlans {
 		return nil, errOlderFilter
 	}
+	s.confined = s.report == reportOfEnergy && len(s.own) > 0 && view.Format >= cluster.FormatOwnEnergy
 	return s, nil
 }
 
@@ -124,8 +125,8 @@ func (s *survey) groupBy(names []string) error {
 	return nil
 }
 
-func (r *Reader) currentLabels(names bool, timeout time.Duration) (labelling.Listing, error) {
-	current, err := labelling.Describe(r.agent, names, timeout)
+func (r *Reader) currentLabels(ctx context.Context, names bool, timeout time.Duration) (labelling.Listing, error) {
+	current, err := labelling.Describe(r.agent, instantOf(ctx).version(), names, timeout)
 	if err != nil {
 		return current, errLabelsUnread(err)
 	}
@@ -133,12 +134,12 @@ func (r *Reader) currentLabels(names bool, timeout time.Duration) (labelling.Lis
 }
 
 // currentFacts is currentLabels for a survey that names no label. It does without the first group if there have never been any facts.
-func (r *Reader) currentFacts(deadline sched.Deadline) (labelling.Listing, error) {
+func (r *Reader) currentFacts(ctx context.Context, deadline sched.Deadline) (labelling.Listing, error) {
 	view, patience := r.View(), pageTimeout
 	if view.LacksFacts() {
 		patience = patienceWith(view, labels.Group)
 	}
-	current, err := r.currentLabels(false, min(patience, deadline.Left()))
+	current, err := r.currentLabels(ctx, false, min(patience, deadline.Left()))
 	if err != nil && view.LacksFacts() && r.confirmsNoFacts(deadline) {
 		return labelling.Listing{}, nil
 	}

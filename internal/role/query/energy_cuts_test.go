@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,9 +31,11 @@ type billRow struct {
 	estimated                       bool
 }
 
-func billOf(t *testing.T, c query.Agent, q plan.Plan) bill {
+func billOf(t *testing.T, c query.Agent, q plan.Plan) bill { return billFor(t.Context(), t, c, q) }
+
+func billFor(ctx context.Context, t *testing.T, c query.Agent, q plan.Plan) bill {
 	t.Helper()
-	a, err := query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q)
+	a, err := query.NewReader(querytest.Unhurried{}, c).Run(ctx, q)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -206,6 +206,9 @@ func (b *energyBooks) tryOutskirts(accounts []*account, span point.Span) (known 
 
 func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeout time.Duration) error {
 	q := plan.Plan{Scan: plan.Scan{From: span.From, To: span.To, Skip: b.answer.sel.Skip}, Terms: plan.Terms{Timeout: max(1, timeout)}}
+	if b.survey.confined {
+		q = q.Confined(plan.Access{Labels: b.answer.plan.Access.Labels})
+	}
 	for _, c := range accounts {
 		q.Meters = append(q.Meters, string(c.meter))
 	}

@@ -39,6 +39,9 @@ func (e *energyPage) send(rest *energy.Remainder) {
 		if !older {
 			note = appendFacts(note, &rest.Facts)
 		}
+		if e.req.survey.confined {
+			note = appendSpans(note, rest.Facts.Own)
+		}
 		switch to := min(pieces, from+piecesPerNote); {
 		case len(rest.Runs) > 0:
 			e.note = appendRuns(note, rest.Runs[from:to])
@@ -58,6 +61,9 @@ func (p *parser) remainder(s *survey) (stays []stay, rest energy.Remainder) {
 	}
 	if !s.older {
 		rest.Facts = p.facts()
+	}
+	if s.confined {
+		rest.Facts.Own = p.spans()
 	}
 	switch {
 	case !s.terms.Kind.Quantity.IsTotal():
@@ -97,6 +103,21 @@ func (p *parser) facts() (f energy.Facts) {
 		f.Intervals = append(f.Intervals, energy.Dated[time.Duration]{From: p.Int(), Value: time.Duration(p.Int())})
 	}
 	return f
+}
+
+func appendSpans(dst []byte, spans []point.Span) []byte {
+	dst = appendInts(dst, int64(len(spans)))
+	for _, span := range spans {
+		dst = appendInts(dst, span.From, span.To)
+	}
+	return dst
+}
+
+func (p *parser) spans() (spans []point.Span) {
+	for range p.count() {
+		spans = append(spans, point.Span{From: p.Int(), To: p.Int()})
+	}
+	return spans
 }
 
 // number reads a value that is not missing.

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ type energyPage struct {
 	grid            *pageGrid[energyCell, *energyCell]
 	integrator      energy.Integrator
 	absences, homes meterSpans
+	confined        energy.Confined // which is the integrator for a reader that is limited by labels
 	bucket          int64
 	// cutsBuckets is set if a step begins within a cold bucket.
 	cutsBuckets bool
@@ -55,6 +57,9 @@ func (p *pager) fillEnergy() error {
 		s.read = point.Span{From: p.req.sel.From, To: p.req.sel.To}
 	}
 	e.integrator = energy.NewIntegrator(terms, &e.ledger)
+	if s.confined {
+		e.confined.Integrator, e.integrator = e.integrator, &e.confined
+	}
 	e.cutsBuckets = !rowSteps.fits(e.bucket, s.span.From, min(s.span.To, p.src.ColdBelow()))
 	// The time around the range may be cold whatever the steps, so the tiers are read by bucket.
 	p.req.steps = steps{width: e.bucket}
@@ -82,7 +87,11 @@ func (e *energyPage) add(rows *Rows) error {
 		e.endMeter()
 		e.id, e.away = append(e.id[:0], rows.Meter...), e.absences.of(rows.Meter)
 		e.home, e.homeUntil = e.homes.of(rows.Meter), 0
-		if e.chosen, e.shared = roll.call(e.id, roll.Find(e.id)), len(e.away) > 0; e.chosen {
+		history := roll.Find(e.id)
+		if s := e.req.survey; s.confined {
+			e.confined.Own = point.JoinSpans(slices.AppendSeq(e.confined.Own[:0], s.ownTime(history, point.Span{To: math.MaxInt64})))
+		}
+		if e.chosen, e.shared = roll.call(e.id, history), len(e.away) > 0; e.chosen {
 			e.integrator.Begin(*roll.facts(e.id))
 		}
 		if roll.Err != nil {

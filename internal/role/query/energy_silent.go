@@ -57,7 +57,7 @@ func (b *energyBooks) labelSilent() error {
 		for _, c := range silent {
 			sel.Meters = append(sel.Meters, string(c.meter))
 		}
-		listing, err := labelling.List(b.answer.reader.agent, sel, len(silent))
+		listing, err := labelling.ListAt(b.answer.reader.agent, instantOf(b.answer.ctx).version(), sel, len(silent))
 		if err != nil {
 			return errLabelsUnread(err)
 		}

@@ -23,6 +23,7 @@ type instant struct {
 	tables    atomic.Pointer[tables]
 	now       atomic.Pointer[int64]
 	confirmed atomic.Bool
+	wanted    uint64 // the version of the tables, or 0 for the current one
 }
 
 // tables names the files of labels and exchanges.
@@ -39,6 +40,23 @@ func WithInstant(ctx context.Context) context.Context {
 		return ctx
 	}
 	return context.WithValue(ctx, instantKey{}, new(instant))
+}
+
+// AtVersion is WithInstant for a reader that goes on with the version in an earlier answer's Basis. It gets the current one if that is
+// no longer known, or if it is limited by labels, since an import takes meters from it at once.
+func AtVersion(ctx context.Context, version uint64) context.Context {
+	if AccessOf(ctx).ByLabels() {
+		version = 0
+	}
+	return context.WithValue(ctx, instantKey{}, &instant{wanted: version})
+}
+
+// version returns that to ask the first group for.
+func (in *instant) version() uint64 {
+	if first := in.tables.Load(); first != nil {
+		return first.Current.Last
+	}
+	return in.wanted
 }
 
 func instantOf(ctx context.Context) *instant { return WithInstant(ctx).Value(instantKey{}).(*instant) }
@@ -72,7 +90,7 @@ func (in *instant) tablesOf(names bool, describe func() (labelling.Listing, erro
 
 // LabelNames returns the names of the labels that the context's answer uses.
 func (r *Reader) LabelNames(ctx context.Context) ([]string, error) {
-	version, err := instantOf(ctx).tablesOf(true, func() (labelling.Listing, error) { return r.currentLabels(true, pageTimeout) })
+	version, err := instantOf(ctx).tablesOf(true, func() (labelling.Listing, error) { return r.currentLabels(ctx, true, pageTimeout) })
 	return version.Names, err
 }
 
@@ -139,10 +157,14 @@ func (r *Reader) FieldsFor(ctx context.Context, names []string) ([]string, error
 }
 
 // Basis says which versions of the files, and which kind, the rows depend on. Answers that differ in none of these fit together.
+// It also has the version by which to ask for the same files, which may differ all the same.
 func (a *Answer) Basis() map[string]string {
 	s, basis := a.program.survey, map[string]string{}
 	if s == nil {
 		return basis
+	}
+	if version := instantOf(a.ctx).version(); version != 0 {
+		basis["version"] = strconv.FormatUint(version, 10)
 	}
 	if s.labels.Object != "" {
 		basis["labels"] = strconv.FormatUint(s.labels.Number, 10)

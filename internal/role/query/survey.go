@@ -78,6 +78,8 @@ type metering struct {
 	older bool
 	// hourly lets it read the cold tier's hours.
 	hourly bool
+	// confined has it count only the readings of a limited reader's own time.
+	confined bool
 }
 
 // holdings say which of the answer's meters the group has had, and when others had them.
@@ -233,6 +235,9 @@ func (s *survey) append(dst []byte) []byte {
 	if s.windowing != nil {
 		dst = s.windowing.append(dst)
 	}
+	if s.confined {
+		dst = appendInts(dst, 1)
+	}
 	return dst
 }
 
@@ -281,6 +286,7 @@ func (p *parser) survey() *survey {
 	if s.report == reportOfWindows {
 		s.windowing = p.windowing()
 	}
+	s.confined = s.report == reportOfEnergy && len(p.Rest) > 0 && p.Int() != 0
 	return s
 }
 

@@ -266,6 +266,9 @@ func (n *network) checkEnergy(t *testing.T, q plan.Plan, by []string) {
 		}
 		return row, chosen
 	}
+	if n.access.ByLabels() {
+		want.Owns = func(meter string, at int64) bool { return n.owns(querytest.Point{Meter: meter, Time: at}) }
+	}
 	want.Add(n.points, asked.Field)
 	if err := want.Check(a); err != nil {
 		t.Fatalf("%+v: %v", asked, err)

@@ -77,7 +77,7 @@ func (w *windowsPage) add(rows *Rows) error {
 			return blameLabels(w.roll.Err)
 		}
 		if w.chosen && len(s.own) > 0 && w.Function == plan.Current && w.roll.stays[0].Span != s.span {
-			w.own = slices.AppendSeq(w.own, s.ownTime(history))
+			w.own = slices.AppendSeq(w.own, s.ownTime(history, s.span))
 		}
 	}
 	if !w.chosen {

@@ -219,10 +219,7 @@ func (r *request) encode() []byte {
 	for _, meter := range r.sel.Meters {
 		out = appendText(out, meter)
 	}
-	out = appendInts(out, int64(len(r.sel.During)))
-	for _, span := range r.sel.During {
-		out = appendInts(out, span.From, span.To)
-	}
+	out = appendSpans(out, r.sel.During)
 	out = appendInts(out, r.steps.width, r.steps.offset, r.steps.lag, int64(len(r.steps.bounds)))
 	return r.survey.append(appendInts(out, r.steps.bounds...))
 }
@@ -244,9 +241,7 @@ func decodeRequest(body []byte) (*request, error) {
 	for range p.count() {
 		r.sel.Meters = append(r.sel.Meters, string(p.text()))
 	}
-	for range p.count() {
-		r.sel.During = append(r.sel.During, point.Span{From: p.Int(), To: p.Int()})
-	}
+	r.sel.During = p.spans()
 	r.steps.width, r.steps.offset, r.steps.lag = p.Int(), p.Int(), p.Int()
 	for range p.count() {
 		r.steps.bounds = append(r.steps.bounds, p.Int())

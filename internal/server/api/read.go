@@ -48,6 +48,9 @@ func ReadRoutes(reader *query.Reader) []Route {
 				return
 			}
 			form := newReadForm(r, fields)
+			if version, err := strconv.ParseUint(r.Header.Get("Wattshed-Version-Of-Labels"), 10, 64); err == nil {
+				form.ctx = query.AtVersion(form.ctx, version)
+			}
 			form.printers, form.hotFrom = printers, reader.HotFrom()
 			answer, err := form.open(reader, ask)
 			if err != nil {

@@ -16,6 +16,10 @@ func (n *chain) book(before, l *Link) {
 	if l.Booked {
 		return
 	}
+	if n.facts.leavesOwn(before.Time, l.Time) {
+		n.noteMissing(before.Time, l.Time)
+		return
+	}
 	guessed := l.Guessed || before.Guessed
 	r := rise{point.Span{From: before.Time, To: l.Time}, l.Parts, l.doubted || guessed}
 	if n.moveTo(r.From); r.To > n.place.To && l.Verdict == Sound {

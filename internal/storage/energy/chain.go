@@ -130,7 +130,9 @@ func (n *chain) judge(before, l *Link) {
 	if l.Verdict == Sound && l.Steps == 1 && before.StillSince < before.Time {
 		l.catchesUp = l.Gross().Float() > n.limit(n.rateAt(l.Time), l.Time-before.Time)
 	}
-	l.follow(before)
+	if !n.facts.leavesOwn(before.Time, l.Time) {
+		l.follow(before)
+	}
 }
 
 func (n *chain) addLink(l Link) {
@@ -347,6 +349,9 @@ func (n *chain) Finish(r *Remainder) []Break {
 	}
 	for i := 1; i < len(r.Links); i++ {
 		n.book(&r.Links[i-1], &r.Links[i])
+	}
+	if len(r.Links) > 0 {
+		n.noteStart(r.Links[0].Time)
 	}
 	if len(r.Links) > 0 && !r.Unread[1] {
 		n.noteMissing(r.Links[len(r.Links)-1].Time, n.terms.Due)

@@ -16,6 +16,8 @@ type Facts struct {
 	// Rates take the place of the kind's, and Intervals say how often the meter reports.
 	Rates     []Dated[float64]
 	Intervals []Dated[time.Duration]
+	// Own is set by a Confined.
+	Own []point.Span
 }
 
 // An Exchange says that a total ended at Final, and went on from Initial. A reading at the time At is the new one's.

@@ -97,9 +97,14 @@ func (n *holder) Finish(r *Remainder) []Break {
 	if n.run.Known == 0 {
 		return nil
 	}
-	end := n.last().Time
-	if !n.holdsBack() {
+	start, end := r.Runs[0].Ends[0].Time, n.last().Time
+	if n.holdsBack() {
+		start = n.startOf(start, math.MinInt64)
+	} else {
 		end = n.holdFrom(n.last(), math.MaxInt64)
+	}
+	if n.knowsGaps(start) {
+		n.noteStart(start)
 	}
 	if n.doubt == 0 && n.knowsGaps(end) {
 		n.noteMissing(end, n.terms.Due)

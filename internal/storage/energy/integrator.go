@@ -107,7 +107,7 @@ func (r *Remainder) HasBreak() bool { return hasBreak(r.Links) }
 
 // Bytes returns about how much memory it takes.
 func (r *Remainder) Bytes() int {
-	facts := len(r.Facts.Exchanges) + len(r.Facts.Rates) + len(r.Facts.Intervals)
+	facts := len(r.Facts.Exchanges) + len(r.Facts.Rates) + len(r.Facts.Intervals) + len(r.Facts.Own)
 	return len(r.Runs)*int(unsafe.Sizeof(Run{})) + len(r.Links)*int(unsafe.Sizeof(Link{})) + facts*int(unsafe.Sizeof(Exchange{}))
 }
 
@@ -176,6 +176,13 @@ func (b *books) noteMissing(from, to int64) {
 	}
 	if sum, _ := b.rows.Unplaced(point.Span{From: from, To: to}); sum != nil {
 		sum.Breaks++
+	}
+}
+
+// noteStart notes that no reading covers the time before a meter's first, if it may have hidden ones.
+func (b *books) noteStart(t int64) {
+	if own := b.facts.Own; len(own) > 0 && (own[0].From > 0 || t > own[0].To) {
+		b.noteMissing(0, t)
 	}
 }
 

@@ -39,6 +39,9 @@ func (r *rule) fits(size, most float64) bool {
 // step returns what the step between two readings adds, and whether it is sound. The total had stood at the first since some time.
 // A break adds nothing, unless it is a wide wrap.
 func (r *rule) step(from, to point.Reading, stillSince int64) (adds Amount, sound bool) {
+	if r.facts.leavesOwn(from.Time, to.Time) {
+		return Amount{}, true
+	}
 	exchanges := r.facts.exchangesIn(from.Time, to.Time)
 	rate, plain := r.rateAt(to.Time), riseOver(exchanges, from.Value, to.Value, point.Zero)
 	most := r.limit(rate, to.Time-from.Time+min(from.Time-stillSince, longestStill))

@@ -41,6 +41,8 @@ type EnergyOracle struct {
 	ColdBelow int64
 	// Due, if set, is an hour before the present.
 	Due int64
+	// Owns, if set, says which time the reader may see. That too may change only at multiples of Grain.
+	Owns func(meter string, t int64) bool
 
 	Rows     map[EnergyRow]EnergySum
 	Unplaced float64
@@ -72,7 +74,7 @@ func (o *EnergyOracle) Add(points []Point, field int) {
 	o.Rows = map[EnergyRow]EnergySum{}
 	var readings []reading
 	for i, p := range points {
-		if v := p.Values[field]; v != point.Missing {
+		if v := p.Values[field]; v != point.Missing && (o.Owns == nil || o.Owns(p.Meter, p.Time) || o.Owns(p.Meter, p.Time-1)) {
 			readings = append(readings, reading{p.Time, v.Float()})
 		}
 		if i+1 < len(points) && points[i+1].Meter == p.Meter {
@@ -82,6 +84,9 @@ func (o *EnergyOracle) Add(points []Point, field int) {
 			o.addTotal(p.Meter, readings)
 		} else {
 			o.addHeld(p.Meter, readings)
+		}
+		if o.Owns != nil && len(readings) > 0 && o.isChosen(p.Meter, 0, readings[0].time) {
+			o.mayBeUncovered = true
 		}
 		if slices.ContainsFunc(readings, func(r reading) bool { _, counts := o.rowAt(p.Meter, r.time); return counts }) {
 			o.heard = append(o.heard, p.Meter)
@@ -170,6 +175,16 @@ func (o *EnergyOracle) isChosen(meter string, from, to int64) bool {
 		}
 	}
 	return false
+}
+
+// ownsAll reports whether the reader may see all of some time.
+func (o *EnergyOracle) ownsAll(meter string, from, to int64) bool {
+	for t := from; o.Owns != nil && t < to; t += o.Grain - t%o.Grain {
+		if !o.Owns(meter, t) {
+			return false
+		}
+	}
+	return true
 }
 
 // never is the time of the reading after a meter's last.

@@ -23,6 +23,8 @@ type total struct {
 	readings []reading
 	adds     []float64
 	broken   []bool
+	// hides reports whether the reader may not see some of the time between two readings, which then make no step.
+	hides func(i, j int) bool
 }
 
 // rise returns by how much the total rose from a reading to a later one, and whether an exchange lies between them.
@@ -40,8 +42,11 @@ func (m *total) rise(i, j int) (rise float64, exchanged bool) {
 // between returns what one step from a reading to a later one would add, and whether it would be sound.
 func (m *total) between(i, j int) (adds float64, sound bool) {
 	a, b := m.readings[i], m.readings[j]
+	if m.hides(i, j) {
+		return 0, true
+	}
 	rise, exchanged := m.rise(i, j)
-	for i > 0 && m.stoodStill(i) && a.time-m.readings[i].time < int64(2*time.Hour) {
+	for i > 0 && m.stoodStill(i) && !m.hides(i-1, i) && a.time-m.readings[i].time < int64(2*time.Hour) {
 		i--
 	}
 	rate := cmp.Or(factAt(m.facts.Rates, b.time), m.Rate)
@@ -218,7 +223,8 @@ func (m *total) sidesOf(step stretch, value float64) (sides []stretch) {
 
 // addTotal adds all the readings of a register, a net or a counter.
 func (o *EnergyOracle) addTotal(meter string, readings []reading) {
-	m := total{o.Kind, o.Facts[meter], readings, make([]float64, len(readings)), make([]bool, len(readings))}
+	m := total{o.Kind, o.Facts[meter], readings, make([]float64, len(readings)), make([]bool, len(readings)), nil}
+	m.hides = func(i, j int) bool { return !o.ownsAll(meter, readings[i].time, readings[j].time) }
 	for i := 1; i < len(readings); i++ {
 		adds, sound := m.between(i-1, i)
 		m.adds[i], m.broken[i] = adds, !sound
@@ -230,6 +236,10 @@ func (o *EnergyOracle) addTotal(meter string, readings []reading) {
 	for i := 1; i < len(readings); i++ {
 		a, b := readings[i-1], readings[i]
 		if b.time < o.From || a.time >= o.To {
+			continue
+		}
+		if m.hides(i-1, i) {
+			o.leave(meter, a, b, a.time, b.time)
 			continue
 		}
 		sides := []stretch{{meter, a.time, b.time, adds[i], doubted[i]}}
