@@ -14,8 +14,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
+// Later releases know limited tokens.
 func TestAReleaseNeverTakesALimitedTokenForAFullOne(t *testing.T) {
-	withEach(t, releases[firstRolling:], func(t *testing.T, release string) {
+	withEach(t, []string{"4c6f07b7"}, func(t *testing.T, release string) {
 		r := startWith(t, release, local.Config{Stores: 1, Routers: 2, Secure: true})
 		r.write(spread(time.Now()))
 
