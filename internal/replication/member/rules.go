@@ -3,6 +3,7 @@ package member
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -34,4 +35,14 @@ func (a *Agent) WithCurrentRules() (*cluster.View, error) {
 		}
 	}
 	return a.Fresh(freshTimeout)
+}
+
+// WithRecentSettings returns the view as it is if control published that lately, and otherwise confirms it as WithCurrentRules does. It goes
+// by the view's own time, since a process that wakes from a pause may first get a view that has waited for it.
+func (a *Agent) WithRecentSettings() (*cluster.View, error) {
+	const slack = time.Second
+	if view := a.View(); a.Following() && time.Duration(a.Reckon()-view.Clock.Time) < view.Settings.Pulse()+slack {
+		return view, nil
+	}
+	return a.WithCurrentRules()
 }

@@ -83,9 +83,12 @@ func (r *Reader) open(ctx context.Context, q plan.Plan, p program) (*Answer, err
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not been formed, or this router has not joined it yet")
 	}
-	known, deadline := edgesFor(&q, view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
-	grain := coldGrain(p.op, &view.Settings)
-	var err error
+	deadline := sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
+	view, err := r.sureOfRetention(view, q.From)
+	if err != nil {
+		return nil, err
+	}
+	known, grain := edgesFor(&q, view), coldGrain(p.op, &view.Settings)
 	if p.survey, err = r.newSurvey(ctx, &q, p, deadline); err != nil {
 		return nil, err
 	}
@@ -140,6 +143,19 @@ func (r *Reader) open(ctx context.Context, q plan.Plan, p program) (*Answer, err
 		}
 	}
 	return nil, errMoving
+}
+
+// sureOfRetention returns a view by which a range from some time may be cut short. No group is asked about the time that is cut off,
+// so none could say that the retention has been lengthened.
+func (r *Reader) sureOfRetention(view *cluster.View, from int64) (*cluster.View, error) {
+	if max(from, 0) >= view.RetainedFrom() {
+		return view, nil
+	}
+	view, err := r.agent.WithRecentSettings()
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm that the start of the range has expired: %v", err)
+	}
+	return view, nil
 }
 
 // viewFor waits for a view that has all that a page calls for, and returns nil if none comes.

@@ -27,6 +27,8 @@ type Agent interface {
 	View() *cluster.View
 	Covering(sel point.Selector, timeout time.Duration) (*cluster.View, error)
 	Fresh(timeout time.Duration) (*cluster.View, error)
+	// WithRecentSettings returns a view whose settings have not been outdated for long.
+	WithRecentSettings() (*cluster.View, error)
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
 	// Congested returns the total time so far during which pages have been reaching this node slowly.

@@ -153,6 +153,9 @@ func (c *Cluster) View() *cluster.View { return c.Current }
 // Fresh implements query.Agent.
 func (c *Cluster) Fresh(time.Duration) (*cluster.View, error) { return c.View(), nil }
 
+// WithRecentSettings implements query.Agent.
+func (c *Cluster) WithRecentSettings() (*cluster.View, error) { return c.View(), nil }
+
 // Covering implements query.Agent.
 func (c *Cluster) Covering(point.Selector, time.Duration) (*cluster.View, error) {
 	return c.Current, nil
