@@ -119,6 +119,9 @@ type Edits struct {
 	// The records of the deletes up to DeletesDropped are gone, and those of the other edits up to OthersDropped.
 	DeletesDropped uint64 `json:"deletes_dropped,omitempty"`
 	OthersDropped  uint64 `json:"others_dropped,omitempty"`
+	// ErasedBelow is where the time of the deletes up to DeletesDropped ends. Only their records kept the backdated scheme's groups
+	// from taking it again, so there it stays expired, however long the retention becomes.
+	ErasedBelow int64 `json:"erased_below,omitempty,string"`
 	// Spared lists, in order, the edits whose records stay all the same. It changes only with OthersDropped.
 	Spared []uint64 `json:"spared,omitempty"`
 }
@@ -179,12 +182,17 @@ func (e *Edits) UnrecordedUntil() (until int64) {
 	return until
 }
 
+// ImportsFrom returns the time below which an import's points have expired.
+func (v *View) ImportsFrom() int64 {
+	return max(v.RetainedFrom(), min(v.Edits.ErasedBelow, v.Timeline.Backdating().Until))
+}
+
 // With returns the record after some changes.
 func (e Edits) With(changes Edits) Edits {
 	next := Edits{
 		Records: e.Records, Last: max(e.Last, changes.Last), LastDelete: max(e.LastDelete, changes.LastDelete),
 		DeletesDropped: max(e.DeletesDropped, changes.DeletesDropped), OthersDropped: max(e.OthersDropped, changes.OthersDropped),
-		Incarnation: max(e.Incarnation, changes.Incarnation), Spared: e.Spared,
+		ErasedBelow: max(e.ErasedBelow, changes.ErasedBelow), Incarnation: max(e.Incarnation, changes.Incarnation), Spared: e.Spared,
 	}
 	if changes.OthersDropped > e.OthersDropped {
 		next.Spared = changes.Spared

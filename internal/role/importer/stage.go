@@ -82,7 +82,7 @@ func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
 	if err := s.chooseView(d, &seen); err != nil {
 		return Staged{}, err
 	}
-	d.sel = point.Selector{Keys: seen.keys, From: max(seen.first, d.view.RetainedFrom()), To: min(seen.last, d.view.Newest()+int64(time.Hour)) + 1}
+	d.sel = point.Selector{Keys: seen.keys, From: max(seen.first, d.view.ImportsFrom()), To: min(seen.last, d.view.Newest()+int64(time.Hour)) + 1}
 	d.bucket = int64(d.view.Settings.ColdBucket)
 	buckets := point.Selector{Keys: seen.keys, From: point.AlignDown(d.sel.From, d.bucket), To: point.AlignDown(d.sel.To-1, d.bucket) + d.bucket}
 	if d.layout, err = s.layoutOf(d.view, buckets); err != nil {

@@ -198,7 +198,9 @@ func Expire(view *cluster.View) (changes cluster.Edits) {
 		if edit.State == cluster.EditPurging || edit.Horizon > view.Clock.Aged-int64(view.Settings.ColdRetention) {
 			break
 		}
-		changes.DeletesDropped = edit.Number
+		if changes.DeletesDropped = edit.Number; view.Format >= cluster.FormatErasedBelow {
+			changes.ErasedBelow = max(changes.ErasedBelow, min(edit.To, edit.Horizon))
+		}
 	}
 	return changes
 }
