@@ -10,6 +10,7 @@
 static void size_table(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
 	Source *source = rel->fdw_private = ws_source(root, rel, relation);
 	List *filters = ws_filters(source, rel->baserestrictinfo, &source->local);
+	ws_note_source();
 	pull_varattnos((Node *)rel->reltarget->exprs, rel->relid, &source->needed);
 	pull_varattnos((Node *)source->local, rel->relid, &source->needed);
 	ws_merge(source);

@@ -245,6 +245,10 @@ extern bool ws_receive(Stream *stream);
 extern const char *ws_text(Stream *stream, int64 word);
 extern void ws_close(Stream *stream);
 
+/* ws_note_source marks the statement that is being planned as one that reads the cluster. See prepared.c. */
+extern void ws_note_source(void);
+extern void ws_prepared_init(void);
+
 /* ws_guard_init defines wattshed.confined. See guard.c. */
 extern void ws_guard_init(void);
 
