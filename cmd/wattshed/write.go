@@ -282,7 +282,8 @@ type reader func(out sink) (taken int, _ error)
 
 // readerOf returns the reader for an input's format. It sets the precision of the lines that will be sent.
 func (u *upload) readerOf(ctx context.Context, path string, in io.Reader, file *os.File, config *client.WriterConfig) (reader, error) {
-	raw, err := u.unpack(in)
+	held := &heldInput{in: in}
+	raw, err := u.unpack(held)
 	if err != nil {
 		return nil, err
 	}
@@ -293,14 +294,14 @@ func (u *upload) readerOf(ctx context.Context, path string, in io.Reader, file *
 	name, isParquet := inputName(path), u.format == "parquet" || string(start) == parquettable.Signature
 	if !isParquet && u.format == "json" {
 		config.Precision = client.Nanoseconds
-		return func(out sink) (int, error) { return u.readJSON(name, u.decode(raw), out) }, u.learnFields(ctx)
+		return func(out sink) (int, error) { return u.readJSON(name, u.decode(raw), out) }, u.learnFields(ctx, held)
 	}
 	if !isParquet && (u.format == "lines" || u.format == "" && !u.csv.given() && !isNamedCSV(path)) {
 		return func(out sink) (int, error) { return u.readLines(name, u.decode(raw), out) }, nil
 	}
 	config.Precision = client.Nanoseconds
 	if isParquet {
-		return func(out sink) (int, error) { return u.readParquet(ctx, name, raw, file, out) }, u.learnFields(ctx)
+		return func(out sink) (int, error) { return u.readParquet(ctx, name, raw, file, out) }, u.learnFields(ctx, held)
 	}
 	return func(out sink) (int, error) {
 		rows, err := csvimport.NewReader(u.decode(raw), u.csv.options)
@@ -308,7 +309,7 @@ func (u *upload) readerOf(ctx context.Context, path string, in io.Reader, file *
 			return 0, err
 		}
 		return u.readRows(ctx, name, rows, out)
-	}, u.learnFields(ctx)
+	}, u.learnFields(ctx, held)
 }
 
 func (u *upload) readLines(name string, text io.Reader, out sink) (int, error) {

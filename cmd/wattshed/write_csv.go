@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/csvimport"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/server/api"
@@ -104,13 +106,27 @@ func (f *csvFlags) check() (err error) {
 var errNoFields = errors.New("asking for the cluster's fields, which --fields can give instead")
 
 // learnFields asks the cluster what it calls its fields and its meter tag, unless the flags say so.
-func (u *upload) learnFields(ctx context.Context) error {
+func (u *upload) learnFields(ctx context.Context, in *heldInput) error {
 	flags := u.cmd.Flags()
 	if u.dryRun || u.askedFields || flags.Changed("fields") {
 		return nil
 	}
+	asker := u.api
+	if u.csv.options.Stream && u.access.RetryFor == 0 { // What a pipe has brought cannot be read again.
+		access := u.access
+		access.RetryFor = math.MaxInt64
+		patient, err := u.conn.open(access)
+		if err != nil {
+			return err
+		}
+		defer patient.Close()
+		var release func()
+		asker = patient
+		ctx, release = in.hold(ctx, client.DefaultRetryFor, func() { u.cmd.PrintErrln("Holding the input until the cluster says what its fields are.") })
+		defer release()
+	}
 	var names api.FieldNames
-	if err := u.api.Call(ctx, http.MethodGet, "/v1/fields", nil, &names); err != nil {
+	if err := asker.Call(ctx, http.MethodGet, "/v1/fields", nil, &names); err != nil {
 		return fmt.Errorf("%w: %w", errNoFields, err)
 	} else if len(names.Fields) == 0 {
 		return errors.New("the answer to /v1/fields names no field; check the URL, or give --fields")
