@@ -58,5 +58,7 @@ func TestErasedTimeStaysClosedOnceItsDeleteHasExpired(t *testing.T) {
 			outcome := p.stageLoad(p.hosts[0].importer, p.beginImport(), at-int64(ago), 1)
 			p.require(outcome == point.TooOld || outcome == point.Conflict, "a point in erased time is %v", outcome)
 		}
-	}, func(s *cluster.Settings) { s.LateWindow, s.ColdRetention, s.KeepRaw = 2*time.Second, 20*time.Second, false })
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.ColdRetention, s.KeepRaw = 2*time.Second, 20*time.Second, false
+	})
 }
