@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/bulkimport"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
@@ -82,7 +84,7 @@ func (r *importRun) run(paths []string) (err error) {
 	case r.replace && !r.yes && slices.Contains(paths, standardInput):
 		return usageError{errors.New("--replace needs --yes to read standard input")}
 	}
-	if r.settings, err = clusterSettings(ctx, r.api); err != nil {
+	if err := r.learnSettings(ctx); err != nil {
 		return err
 	} else if err := r.chooseFields(); err != nil {
 		return err
@@ -110,6 +112,15 @@ func (r *importRun) run(paths []string) (err error) {
 		r.restoration.ask(r.cmd, r.yes)
 	}
 	return r.sendSpool(ctx)
+}
+
+// learnSettings asks for confirmed ones, since a router that is cut off shows its own copy.
+func (r *importRun) learnSettings(ctx context.Context) error {
+	err := r.api.Call(ctx, http.MethodGet, "/v1/settings?confirmed=true", nil, &r.settings)
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status == http.StatusBadRequest {
+		r.settings, err = clusterSettings(ctx, r.api) // That router has yet to be upgraded.
+	}
+	return err
 }
 
 // chooseFields has the readers look for the cluster's fields, or for those of --fields, in the cluster's order.

@@ -22,6 +22,7 @@ import (
 type Control interface {
 	View() *cluster.View
 	Fresh(timeout time.Duration) (*cluster.View, error)
+	WithCurrentRules() (*cluster.View, error)
 	Status() (*cluster.Status, error)
 	Plan() (*timeline.Scheme, error)
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)

@@ -93,8 +93,26 @@ func formed(view *cluster.View) (*cluster.View, error) {
 	return view, nil
 }
 
-func (m manager) settings(*http.Request) (any, error) {
-	view, err := m.formedView()
+// viewForParsing returns a view by which a client may read a file. What it makes of that may then go through any other router.
+func (m manager) viewForParsing() (*cluster.View, error) {
+	if _, err := m.formedView(); err != nil {
+		return nil, err
+	}
+	view, err := m.control.WithCurrentRules()
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "this node is not sure that it has the current settings, since it reaches neither control nor most stores of a group: %v", err)
+	}
+	return view, nil
+}
+
+func (m manager) settings(r *http.Request) (any, error) {
+	get, f := m.formedView, &readForm{values: r.URL.Query()}
+	if f.choice("confirmed", "false", "true") == "true" {
+		get = m.viewForParsing
+	} else if f.err != nil {
+		return nil, f.err
+	}
+	view, err := get()
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +132,7 @@ type FieldNames struct {
 }
 
 func (m manager) fields(*http.Request) (any, error) {
-	view, err := m.formedView()
+	view, err := m.viewForParsing()
 	if err != nil {
 		return nil, err
 	}
