@@ -131,7 +131,11 @@ func (r *Reader) beginHistory(ctx context.Context, p plan.Plan) (*Answer, error)
 	if err != nil {
 		return nil, err
 	}
-	a := &Answer{Extent: Extent{From: p.From, To: p.To}, plan: p, sel: p.Scan, reader: r, ctx: ctx, began: r.View()}
+	view, err := r.sureOfRetention(r.View(), p.From)
+	if err != nil {
+		return nil, err
+	}
+	a := &Answer{Extent: Extent{From: p.From, To: p.To}, plan: p, sel: p.Scan, reader: r, ctx: ctx, began: view}
 	if a.deadline = sched.After(r.rt, cmp.Or(p.Timeout, DefaultTimeout)); p.NoMeters {
 		return a, nil
 	}

@@ -470,7 +470,11 @@ paths:
   /v1/fields:
     get: {summary: The cluster's fields and meter tag, x-scope: write, responses: *object}
   /v1/settings:
-    get: {summary: The cluster's settings, x-scope: read, responses: *settings}
+    get:
+      summary: The cluster's settings, from this node's own copy
+      x-scope: read
+      parameters: [{name: confirmed, in: query, description: "Ask control first, or else most stores of a group. It is a 503 if neither answers", schema: {type: boolean, default: false}}]
+      responses: *settings
     patch:
       summary: Change some settings. Shortening a retention is a 409 without allow_loss, and a max_age that reaches into cold time without allow_cold
       x-scope: admin
