@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ type tableCopy struct {
 	when      rowTimes
 	numbers   numberReader
 	out       *csv.Writer
+	raw       *bufio.Writer // which out shares
 	delimiter byte
 	names     []string // as the file has them
 	waiting   []record
@@ -36,9 +38,10 @@ type tableCopy struct {
 }
 
 func newTableCopy(out io.Writer, text io.Reader, options Options) *tableCopy {
+	raw := bufio.NewWriter(out)
 	return &tableCopy{
 		text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked},
-		when: rowTimes{judge: &Reader{options: options, times: newTimeReader(options), numbers: newNumberReader(options)}}, numbers: newNumberReader(options), out: csv.NewWriter(out),
+		when: rowTimes{judge: &Reader{options: options, times: newTimeReader(options), numbers: newNumberReader(options)}}, numbers: newNumberReader(options), out: csv.NewWriter(raw), raw: raw,
 	}
 }
 
@@ -149,8 +152,17 @@ func (c *tableCopy) copy(row record, convert converter, mayWait bool) {
 	case err != nil:
 		c.faults = append(c.faults, fmt.Errorf("line %d: %w", row.line, err))
 	default:
-		_ = c.out.Write(plain) // Error reports a failure.
+		c.write(plain)
 	}
+}
+
+// write takes a row that begins with its meter. It quotes an id that ends in a space, which a csv.Writer would not.
+func (c *tableCopy) write(plain []string) {
+	if id := plain[0]; id != strings.TrimSpace(id) {
+		_, _ = c.raw.WriteString(`"` + strings.ReplaceAll(id, `"`, `""`) + `"`)
+		plain[0] = ""
+	}
+	_ = c.out.Write(plain) // Error reports a failure.
 }
 
 func (c *tableCopy) check(row record) error {

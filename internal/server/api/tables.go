@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/csv"
@@ -115,6 +116,7 @@ func (k tableKind) importTable(agent *member.Agent, r *http.Request, body io.Rea
 	if job.DeclaresFacts() {
 		err = needFacts(agent)
 	}
+	table.exact = job.meter
 	read := func(cells []string) error { return cmp.Or(job.read(cells), checkOwn(r, cells[job.meter])) }
 	for err == nil {
 		switch fault := table.next(read); {
@@ -135,11 +137,17 @@ func (k tableKind) importTable(agent *member.Agent, r *http.Request, body io.Rea
 type plainTable struct {
 	rows *csv.Reader
 	room *io.LimitedReader // bounds each row
+	// exact is the column whose quoted cells keep their spaces, or -1.
+	exact int
+	// unread has the text after the last row, as far as it has been fetched. It begins after so many bytes and lines.
+	unread bytes.Buffer
+	offset int64
+	lines  int
 }
 
 func newPlainTable(body io.Reader) *plainTable {
-	t := &plainTable{room: &io.LimitedReader{R: transform.NewReader(body, unicode.BOMOverride(transform.Nop))}}
-	t.rows = csv.NewReader(t.room)
+	t := &plainTable{exact: -1, room: &io.LimitedReader{R: transform.NewReader(body, unicode.BOMOverride(transform.Nop))}}
+	t.rows = csv.NewReader(io.TeeReader(t.room, &t.unread))
 	t.rows.ReuseRecord, t.rows.TrimLeadingSpace = true, true
 	return t
 }
@@ -151,12 +159,25 @@ func (t *plainTable) read() (cells []string, err error) {
 		if cells, err = t.rows.Read(); t.room.N <= 0 {
 			return nil, fmt.Errorf("a row has over %d KiB, or a quote is never closed", maxLabelLine>>10)
 		}
+		text := t.unread.Next(int(t.rows.InputOffset() - t.offset))
 		for i, cell := range cells {
-			cells[i] = strings.TrimSpace(cell)
-			filled = filled || cells[i] != ""
+			trimmed := strings.TrimSpace(cell)
+			if filled = filled || trimmed != ""; trimmed != cell && (i != t.exact || !t.isQuoted(text, i)) {
+				cells[i] = trimmed
+			}
 		}
+		t.offset, t.lines = t.rows.InputOffset(), t.lines+bytes.Count(text, []byte{'\n'})
 	}
 	return cells, err
+}
+
+// isQuoted takes the text of the row that has just been read.
+func (t *plainTable) isQuoted(text []byte, cell int) bool {
+	line, column := t.rows.FieldPos(cell)
+	for range line - 1 - t.lines {
+		_, text, _ = bytes.Cut(text, []byte{'\n'})
+	}
+	return column <= len(text) && text[column-1] == '"'
 }
 
 // next gives the next row to use, and adds its line to any error of that.
