@@ -13,10 +13,12 @@ The planner kept routers' complaints by address, and cleared them for each node 
 **Fix.** A question can name its node and disk, and the endpoint refuses one that is meant for another before any handler sees it. Kinds that prove something are marked in their rule, and a call of such a kind by address panics.
 Complaints and callers at an address are not those of a node that is down if one that is up has it.
 
-Three questions name no disk. A disk that is found to be old takes a new identity, and must still answer for the copies that it has set aside while control is down. And the manual has lost stores start on empty disks before a recovery, so their views count under their names.
+Some questions name no disk. A disk that is found to be old takes a new identity, and must still answer for the copies that it has set aside while control is down. And the manual has lost stores start on empty disks before a recovery, so their views count under their names.
+
+The first fix left out the questions about a disk's marks. A tester of that fix, a model, lost 100 points in silence: the one member of control that could expose two old disks returned at a new address, and the stores took it for one that had left. Observers are now nodes, which are followed to their addresses and asked by name.
 
 A field in each request's JSON would have needed no format, but each handler would have had to remember the check, and two of the requests are no objects.
 
-**Test.** `TestOnlyTheCalleeAnswersANamedCall`, `TestAStoreAtAnAbsentMembersAddressEndsNoDoubt`, `TestARecoveryOfControlMissesTheNodesWhoseAddressesOthersHave`, `TestADeleteWaitsForAnAbsentStoreWhoseAddressAnotherHas`, `TestAStoreAtARetiredOnesAddressIsFoundUnreachable`.
+**Test.** `TestOnlyTheCalleeAnswersANamedCall`, `TestAStoreAtAnAbsentMembersAddressEndsNoDoubt`, `TestARecoveryOfControlMissesTheNodesWhoseAddressesOthersHave`, `TestADeleteWaitsForAnAbsentStoreWhoseAddressAnotherHas`, `TestAStoreAtARetiredOnesAddressIsFoundUnreachable`, `TestAMemberOfControlExposesOldDisksFromANewAddress`.
 
 **Cost.** 16 bytes in those questions, and cluster format 6. A store that has been away since before the upgrade keeps the cluster at format 5, and so calls unnamed, until it is back or retired.

@@ -99,12 +99,12 @@ func (h *Host) RanOld() uint64 {
 }
 
 // noteUnasked records the observers that have not answered, also for the next boot.
-func (h *Host) noteUnasked(addrs []string) {
+func (h *Host) noteUnasked(names []string) {
 	h.marks.mu.Lock()
 	defer h.marks.mu.Unlock()
-	if !slices.Equal(h.marks.unasked, addrs) {
-		h.marks.unasked = slices.Clone(addrs)
-		h.wal.Write(nil, []wal.Note{durable.Note(unaskedKey, addrs)}, nil)
+	if !slices.Equal(h.marks.unasked, names) {
+		h.marks.unasked = slices.Clone(names)
+		h.wal.Write(nil, []wal.Note{durable.Note(unaskedKey, names)}, nil)
 	}
 }
 
@@ -188,16 +188,20 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 	last := earlier[len(earlier)-1]
 	var mu sync.Mutex
 	var answered sched.Watch
-	observers := h.observers(view, control)
+	var observers []string
+	all := h.observers(view, control)
+	for _, o := range all {
+		observers = append(observers, o.String())
+	}
 	waiting, unasked, behind, cleared, ran := slices.Clone(observers), h.marks.unasked, "", false, false
-	for _, addr := range observers {
+	for _, o := range all {
 		h.Runtime.Go(func() {
-			seen := h.askMark(addr, last.Disk)
+			name, seen := o.String(), h.askMark(o, last.Disk)
 			mu.Lock()
 			defer mu.Unlock()
-			waiting = slices.DeleteFunc(waiting, func(other string) bool { return other == addr })
+			waiting = slices.DeleteFunc(waiting, func(other string) bool { return other == name })
 			if !h.marks.remembers(seen) {
-				behind, ran = addr+" has seen this disk further along, so it is an old copy", ran || slices.Contains(unasked, addr)
+				behind, ran = name+" has seen this disk further along, so it is an old copy", ran || slices.Contains(unasked, name)
 				if cleared && h.Disk() == last.Disk {
 					h.forgetSoon(behind, true)
 				}
@@ -207,15 +211,15 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 			answered.Changed()
 		})
 	}
-	await := func(timeout time.Duration, addrs []string) {
+	await := func(timeout time.Duration, names []string) {
 		answered.Await(h.Runtime, timeout, func() bool {
 			mu.Lock()
 			defer mu.Unlock()
-			return behind != "" || !slices.ContainsFunc(addrs, func(addr string) bool { return slices.Contains(waiting, addr) })
+			return behind != "" || !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(waiting, name) })
 		})
 	}
 	await(controlTimeout, observers)
-	if peers := h.observers(view, nil); len(peers) > 0 {
+	if peers := h.peersIn(view); len(peers) > 0 {
 		observers = peers
 	}
 	await(clearTimeout-controlTimeout, observers)
@@ -253,43 +257,6 @@ func (m *marks) begin(boot cluster.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.own = boot
-}
-
-// observers returns the addresses of the control members, and of the nodes that share a group with this one.
-func (h *Host) observers(view *cluster.View, control []string) []string {
-	addrs := slices.Clone(control)
-	for _, group := range view.Groups {
-		if slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Node == h.Name }) {
-			for _, m := range group.Members {
-				addrs = append(addrs, view.Node(m.Node).Addr)
-			}
-		}
-	}
-	slices.Sort(addrs)
-	return slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == h.Endpoint.Addr() })
-}
-
-// askMark asks one observer until it answers or leaves the cluster's service.
-func (h *Host) askMark(addr string, id uint64) cluster.Mark {
-	for pause, first := markAskPause, true; ; sched.Sleep(h.Runtime, pause) {
-		seen, err := h.askObserver(addr, id, first)
-		first = false
-		// A fellow member's own log shows what this disk lacks, and salvage then mends that with no rebuilding.
-		if err == nil && h.Disk() != 0 && seen.Nonce == h.Mark().Nonce && !slices.Contains(h.observers(h.view.Load(), nil), addr) {
-			return seen.Before
-		}
-		if err == nil {
-			return seen.Mark
-		}
-		if h.Disk() != 0 {
-			pause = lateAskPause
-			view := h.view.Load()
-			controls := slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.Has(cluster.Control) })
-			if !controls && !slices.Contains(h.observers(view, nil), addr) {
-				return cluster.Mark{}
-			}
-		}
-	}
 }
 
 // forgetSoon gives up the running disk from a caller that cannot wait.

@@ -20,7 +20,10 @@ const markBundleWait = 50 * time.Millisecond
 type markQuestion struct {
 	Observer string // the address of a member of control
 	Disk     uint64
+	Name     string `json:",omitempty"` // the observer's, as in an rpc.Callee
 }
+
+func (q markQuestion) callee() rpc.Callee { return rpc.Callee{Addr: q.Observer, Name: q.Name} }
 
 // markBundle is one question of a deputy to one observer.
 type markBundle struct {
@@ -35,26 +38,25 @@ type markBundle struct {
 
 type markBundles struct {
 	mu   sync.Mutex
-	open map[string]*markBundle // by observer
+	open map[rpc.Callee]*markBundle // by observer
 }
 
 // askObserver makes one attempt to learn what an observer has seen of a disk.
-func (h *Host) askObserver(addr string, id uint64, first bool) (markAnswer, error) {
-	if deputy := h.deputyFor(addr); deputy != "" {
+func (h *Host) askObserver(to rpc.Callee, isPeer bool, id uint64, first bool) (markAnswer, error) {
+	if deputy := h.deputyFor(isPeer); deputy != "" {
 		soon := sched.After(h.Runtime, markAskPause)
-		seen, err := rpc.CallJSON[markAnswer](h.Endpoint, deputy, rpc.KindPassMark, markAskTimeout, markQuestion{addr, id})
+		seen, err := rpc.CallJSON[markAnswer](h.Endpoint, deputy, rpc.KindPassMark, markAskTimeout, markQuestion{to.Addr, id, to.Name})
 		mayBeStarting := first && soon.Left() > 0
 		if err == nil || mayBeStarting {
 			return seen, err
 		}
 	}
-	return rpc.CallJSON[markAnswer](h.Endpoint, addr, rpc.KindMark, markAskTimeout, id)
+	return rpc.AskJSON[markAnswer](h.Endpoint, to, rpc.KindMark, markAskTimeout, id)
 }
 
 // deputyFor returns the address of the deputy through which to ask an observer, or "". A peer is asked directly.
-func (h *Host) deputyFor(observer string) string {
-	view := h.view.Load()
-	if view.Format < cluster.FormatMarkBundles || slices.Contains(h.observers(view, nil), observer) {
+func (h *Host) deputyFor(isPeer bool) string {
+	if h.view.Load().Format < cluster.FormatMarkBundles || isPeer {
 		return ""
 	}
 	return h.Deputy()
@@ -67,7 +69,7 @@ func (h *Host) servePassMark(_ string, q markQuestion) (markAnswer, error) {
 	bundles := &h.markBundles
 	bundle, place := bundles.add(q)
 	if place == 0 {
-		h.sendMarkBundle(q.Observer, bundle)
+		h.sendMarkBundle(q.callee(), bundle)
 	}
 	bundle.done.Await(h.Runtime, sched.Forever, func() bool {
 		bundles.mu.Lock()
@@ -85,24 +87,24 @@ func (b *markBundles) add(q markQuestion) (bundle *markBundle, place int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.open == nil {
-		b.open = map[string]*markBundle{}
+		b.open = map[rpc.Callee]*markBundle{}
 	}
-	if bundle = b.open[q.Observer]; bundle == nil {
+	if bundle = b.open[q.callee()]; bundle == nil {
 		bundle = new(markBundle)
-		b.open[q.Observer] = bundle
+		b.open[q.callee()] = bundle
 	}
 	bundle.disks = append(bundle.disks, q.Disk)
 	return bundle, len(bundle.disks) - 1
 }
 
-func (h *Host) sendMarkBundle(observer string, bundle *markBundle) {
+func (h *Host) sendMarkBundle(observer rpc.Callee, bundle *markBundle) {
 	bundles := &h.markBundles
 	sched.Sleep(h.Runtime, markBundleWait)
 	bundles.mu.Lock()
 	delete(bundles.open, observer)
 	bundles.mu.Unlock()
 
-	bundle.answers, bundle.err = rpc.CallJSON[[]markAnswer](h.Endpoint, observer, rpc.KindMarks, markAskTimeout, bundle.disks)
+	bundle.answers, bundle.err = rpc.AskJSON[[]markAnswer](h.Endpoint, observer, rpc.KindMarks, markAskTimeout, bundle.disks)
 	bundles.mu.Lock()
 	bundle.over = true
 	bundles.mu.Unlock()

@@ -24,7 +24,7 @@ var forgettingBugs = []bug{
 		{"role/control/unchecked.go", "report.RanOld == d.Disk", "false"},
 	}},
 	{"a restart hides that an old disk has run", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneReachesControlMuchLater"), []edit{
-		{"replication/consensus/marks.go", "ran || slices.Contains(unasked, addr)", "len(unasked) < 0"},
+		{"replication/consensus/marks.go", "ran || slices.Contains(unasked, name)", "len(unasked) < 0"},
 	}},
 	{"a disk stays unchecked for good", directed(trialFolder, "TestAnOldDiskAfterAnotherWasMendedShowsNoLoss"), []edit{
 		{"role/control/unchecked.go", "!report.Unchecked &&", "false &&"},

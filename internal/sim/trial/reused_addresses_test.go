@@ -56,3 +56,26 @@ func TestARecoveryOfControlMissesTheNodesWhoseAddressesOthersHave(test *testing.
 		}
 	})
 }
+
+// Only control's leader has seen the two disks get further.
+func TestAMemberOfControlExposesOldDisksFromANewAddress(test *testing.T) {
+	for _, hasHeir := range []bool{false, true} {
+		play(test, controlApart(3), func(t *trial) {
+			leader := t.leading(cluster.ControlGroup)
+			mend := t.putTwoDisksBackUnseen()
+			t.takeDown(leader, false)
+			former, disk := *leader, leader.machine.Disk.Copy()
+			if mend(); hasHeir {
+				t.addHeir(&former)
+			}
+			t.Sleep(2 * witnessTime)
+			leader.Addr += "'"
+			leader.machine = t.NewMachineIn(t.realm, leader.Addr)
+			leader.machine.Disk.Restore(disk)
+			leader.keptDown--
+			if t.Sleep(6 * witnessTime); !t.declaresLoss() {
+				test.Errorf("with an heir: %t. No loss is declared", hasHeir)
+			}
+		})
+	}
+}
