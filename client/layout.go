@@ -94,6 +94,8 @@ type Headroom struct {
 	Now Outlook `json:"now"`
 	// ZoneLost is for the loss of the worst zone, or of the worst node if there are no zones. It is nil if there is only one.
 	ZoneLost *Outlook `json:"zone_lost,omitempty"`
+	// Fragility says which zone's loss would take a majority, and so stop some points or control, if any would.
+	Fragility string `json:"fragility,omitempty"`
 	// Heatwave is for a quarter of the fleet reporting three times as often.
 	Heatwave Outlook `json:"heatwave"`
 }

@@ -117,6 +117,9 @@ func describeHeadroom(out io.Writer, status client.Status) {
 	if i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == h.Now.Node }); i >= 0 {
 		fmt.Fprintf(out, "  Its work: %s.\n", describeWork(status.Nodes[i].Work))
 	}
+	if h.Fragility != "" {
+		fmt.Fprintf(out, "  %s\n", h.Fragility)
+	}
 	if h.ZoneLost != nil {
 		fmt.Fprintf(out, "  If a zone were lost, %s.\n", need(*h.ZoneLost))
 	}

@@ -102,7 +102,11 @@ func headroomOf(view *cluster.View, reports map[string]*cluster.Report) *cluster
 			serving = append(serving, report)
 		}
 	}
-	return cluster.HeadroomOf(serving)
+	headroom := cluster.HeadroomOf(serving)
+	if headroom != nil {
+		headroom.Fragility = view.Fragility()
+	}
+	return headroom
 }
 
 // awaited returns an empty report for each node that a new leader has not heard from, and may not count as down yet.

@@ -1137,6 +1137,7 @@ components:
           properties:
             now: &outlook {type: object, additionalProperties: false, required: [node, busy, borne], properties: {node: *text, busy: {type: number}, borne: *flag}}
             zone_lost: *outlook
+            fragility: {type: string, description: "Which zone's loss would take a majority, if any would"}
             heatwave: *outlook
         cold_before: {type: string, format: date-time, description: "Where cold time ends, if that is within a hot retention that was lengthened"}
         problems: {type: array, items: {type: object, required: [kind, message], properties: {kind: *text, message: *text}}}

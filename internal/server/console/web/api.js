@@ -11,7 +11,7 @@ import { instant } from "./page.js";
  * @typedef {{name: string, roles: string[], zone?: string, state: string, control_leader: boolean,
  *            points_applied: number, work?: Record<string, number>}} NodeStatus
  * @typedef {{node: string, busy: number, borne: boolean}} Outlook
- * @typedef {{now: Outlook, zone_lost?: Outlook, heatwave: Outlook}} Headroom
+ * @typedef {{now: Outlook, zone_lost?: Outlook, fragility?: string, heatwave: Outlook}} Headroom
  * @typedef {{health: "ok" | "degraded" | "failing", problems: {kind: string, message: string}[], nodes: NodeStatus[],
  *            headroom?: Headroom}} Status
  * @typedef {{from: number, to: number, stored: number, partitions: number[], rates: number[], groups: number[]}} LoadStep

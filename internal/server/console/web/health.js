@@ -15,9 +15,10 @@ const verdicts = {
 const percent = (/** @type {number} */ share) => `${Math.round(100 * share)}%`;
 
 /** @param {Headroom} headroom */
-function headroomOf({ now, zone_lost, heatwave }) {
+function headroomOf({ now, zone_lost, fragility, heatwave }) {
   const need = (/** @type {Outlook} */ o) => `${o.node} would need ${percent(o.busy)}${o.borne ? "" : ", which is too much"}.`;
-  return `The busiest node, ${now.node}, needs ${percent(now.busy)} of its cores.${zone_lost ? ` If a zone were lost, ${need(zone_lost)}` : ""}`
+  return `The busiest node, ${now.node}, needs ${percent(now.busy)} of its cores.${fragility ? ` ${fragility}` : ""}`
+    + (zone_lost ? ` If a zone were lost, ${need(zone_lost)}` : "")
     + ` If a quarter of the fleet tripled its rate, ${need(heatwave)}`;
 }
 
