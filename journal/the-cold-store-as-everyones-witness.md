@@ -13,7 +13,11 @@ A record needs half of a list, and a proof more than half, without the asker's o
 | The members and the cold store | Waits: three answers of four | Goes on |
 | **The members, and the cold store twice** | Goes on | Goes on |
 
-An even number of members needs it only once. No rule of the proofs changed: they count a list's entries, and two entries that always agree are a special case of two witnesses, which the model has.
+That table lacked a column, as a tester showed: two die *and* the cold store, because it lay in their zone. The members alone went on then, and the chosen list does not.
+So the second entry is a node outside the group wherever one would outlive that zone, as in six nodes with a control of five. Both cases then go on.
+With no such node it is a real trade, for the reason that it is with three members: a bare majority that goes on without telling anyone cannot later rule out one old disk. The cold store must then lie outside the zones.
+
+An even number of members needs it only once, and never for a record. No rule of the proofs changed: they count a list's entries, and two entries that always agree are a special case of two witnesses, which the model has.
 After a power cut such a proof rests on nodes that have restarted, as it does in a large cluster.
 
 ## A store that misses the cold store

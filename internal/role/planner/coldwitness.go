@@ -23,7 +23,7 @@ func (c coldStandIn) complete(nodes []string) []string {
 	}
 	if len(nodes) == 0 && slices.ContainsFunc(c.group.Members, c.isDown) {
 		// Only a replica that starts needs the cold store then, and no election does, so one way to it is enough.
-		if list := c.besideMembers(); len(c.ways(list)) > 0 {
+		if list := c.besideMembers(nil); len(c.ways(list)) > 0 {
 			return list
 		}
 		return nodes
@@ -33,12 +33,14 @@ func (c coldStandIn) complete(nodes []string) []string {
 	if c.view.Format < cluster.FormatBucketWitness || !c.lacksProof(nodes, outside) || slices.ContainsFunc(c.group.Members, failsWithIt) {
 		return nodes
 	}
-	// A lone node outside is left out, since a proof would need it too.
-	list := []string{c.able.Cold}
-	if len(outside) == 2 {
-		list = slices.Sorted(slices.Values(append(outside, c.able.Cold)))
-	} else if size > 3 {
-		list = c.besideMembers()
+	list := c.besideMembers(outside)
+	if size == 3 || len(slices.Compact(slices.Clone(list))) < len(list) {
+		// Some loss then needs the cold store anyway. A lone node outside is left out, since a proof would need it too.
+		if len(outside) == 2 {
+			list = slices.Sorted(slices.Values(append(outside, c.able.Cold)))
+		} else if size == 3 {
+			list = []string{c.able.Cold}
+		}
 	}
 	if !c.alwaysReaches(list) {
 		return nodes
@@ -57,20 +59,29 @@ func (c coldStandIn) lacksProof(nodes, outside []string) bool {
 	return len(outside) == 0 || len(outside) < witnessesPerGroup && (outvoted || slices.ContainsFunc(outside, mayGoDark))
 }
 
-// besideMembers returns a list of the members that are up and the cold store. That is on it as often as it takes to give each member of a bare
-// majority a proof, which is twice in a whole group of five or seven. The members store a record without it after the loss of any one.
-func (c coldStandIn) besideMembers() []string {
-	var list []string
-	for _, m := range c.group.Staying() {
-		if !c.isDown(m) {
+// besideMembers returns a list of the members that are up and the cold store, on which each member of a bare majority has a proof.
+//
+// A whole group of five or seven needs one entry more. That is a node outside if one would outlive the loss of a whole minority, and no
+// record then needs the cold store. Otherwise it is the cold store again, which the group needs once it is down to a bare majority.
+func (c coldStandIn) besideMembers(outside []string) []string {
+	members, list := c.group.Staying(), []string{c.able.Cold}
+	for _, m := range members {
+		if !c.isDown(m) && !slices.Contains(list, m.Node) {
 			list = append(list, m.Node)
 		}
 	}
-	slices.Sort(list)
-	list = slices.Compact(list)
-	size := len(c.group.Staying())
-	twice := size > 3 && size%2 == 1 && len(list) == size
-	list = append(list, slices.Repeat([]string{c.able.Cold}, 1+oneIf(twice))...)
+	if size := len(members); size > 3 && size%2 == 1 && len(list) > size {
+		spared := slices.IndexFunc(outside, func(name string) bool {
+			beside := 0
+			for _, m := range members {
+				beside += oneIf(c.view.Node(m.Node).Zone == c.view.Node(name).Zone)
+			}
+			return beside != size/2
+		})
+		if list = append(list, c.able.Cold); spared >= 0 {
+			list[len(list)-1] = outside[spared]
+		}
+	}
 	slices.Sort(list)
 	return list
 }

@@ -114,3 +114,18 @@ func TestAGroupOfOverThreeNeedsNoColdStoreForTheLossOfOneMember(t *testing.T) {
 		}
 	}
 }
+
+// Only five or seven members whose every other node lies in a zone with a whole minority must lean on it.
+func TestAGroupOfOverThreeOutlivesAZoneAndTheColdStoreWhereAnyListWould(t *testing.T) {
+	for members, layouts := range map[int][]string{4: {"", "a", "bc"}, 5: {"c", "x", "ac", "bx"}, 6: {"", "a", "ab"}, 7: {"b", "ac"}} {
+		for _, others := range layouts {
+			view := laidOut(members, 0, 3, others)
+			list := witnessesGiven(view)
+			for _, lost := range bearableLosses(view) {
+				if 2*answering(view, list, append(lost, coldName), nil, "") < len(list) {
+					t.Errorf("%d members with the witnesses %v store no record without %v and the cold store", members, list, lost)
+				}
+			}
+		}
+	}
+}
