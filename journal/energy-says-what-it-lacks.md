@@ -21,7 +21,7 @@ The end of a range needs no search: whether the meter returns or not, the time i
 | One listing of last readings with the sieve of `/v1/silent`, which stops at the fourth | Taken. It holds nothing, and a large fleet ends it soonest |
 
 A listing costs by its cold time, so a cold range looks back only for its own length. A meter with no labels that died earlier is not named. The range in which it died does warn, so no meter leaves consecutive bills in silence.
-A meter that still sends other fields is not silent, and is likewise warned of only then.
+The first version missed a meter that still sends other fields, and a listed one that had died before hot time. A tester found both. A bill or a list now follows the field back for those, which a sum over a fleet could not afford.
 
 These are milliseconds from `tools/energycost.py`, in one run each on four cores of a busy machine, so only their size counts. No meter is silent, which is the dearest case.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A reading covered time up to the hold, which an `_interval` only lengthened. That suits a power, whose bridged gap keeps its energy. A cold row covered its whole length.
 
-**Fix.** An interval covers the time up to its neighbour only if that is within one and a half `_interval`, and otherwise just one. A cold row goes by its count, and is marked if it lacks readings and its stamps wander. A hold that a cold row may hide a gap from is refused, as for a power.
+**Fix.** An interval covers the time up to its neighbour only if that is within one and a half `_interval`, and otherwise just one. A cold row goes by its count, so a gap under a bucket lacks whole intervals in either tier. The first version marked such a row if its stamps wandered, though its energy was exact. A hold that a cold row may hide a gap from is refused, as for a power.
 
 **Test.** `TestMissingIntervalsShowInMetersAndInAWarning`, and the seeded `TestAnyCutOfARangeInEitherTierAddsUpToTheWholeOrIsMarked`.
 

@@ -142,6 +142,9 @@ func TestAnyCutOfARangeInEitherTierAddsUpToTheWholeOrIsMarked(t *testing.T) {
 					if !got.estimated && !got.isNear(want) {
 						t.Fatalf("%v: minute %d has %+v, and %+v in the whole hot range", kind, (at-longBegin)/60e9, got, want)
 					}
+					if got.estimated && !noKind && !want.estimated {
+						t.Fatalf("%v: minute %d is marked, and is not in the whole hot range", kind, (at-longBegin)/60e9)
+					}
 					if len(part.rows) > 0 && got.meters < 1-1e-9 && at > points[0].Time && !kind.Quantity.IsInterval() && !part.estimated && part.warnings == "" {
 						t.Fatalf("%v: minute %d is not covered, and the answer has no warning", kind, (at-longBegin)/60e9)
 					}
@@ -210,6 +213,29 @@ func TestAMeterThatFallsSilentIsNeverLeftOutWithNoWarning(t *testing.T) {
 					}
 				}
 			})
+		}
+	}
+}
+
+func TestABillNamesAMeterThatHasStoppedSendingItsFieldOrDiedInColdTime(t *testing.T) {
+	points := slices.Concat(steadyPoints("a", longBegin, longEnd, fiveMinutes), steadyPoints("d", longBegin, longEnd, fiveMinutes), steadyPoints("e", longBegin, longEnd, oneHour))
+	for i, p := range points {
+		if p.Meter == "e" || p.Meter == "d" && p.Time > longBegin+5*oneDay+12*oneHour {
+			points[i].Values = querytest.Values(math.NaN(), 1, 1)
+		}
+	}
+	q := energyBetween(longBegin+7*oneDay, longBegin+8*oneDay, 0, 0)
+	for _, kind := range []string{"power", "energy", "register"} {
+		c := energyCluster(kindOf(t, kind), alternating(t), append(steadyPoints("b", longBegin, longBegin+oneDay, fiveMinutes), points...))
+		c.Current.Settings.ColdURL = "test"
+		coolBelow(c, longBegin+2*oneDay)
+		if q.Meters, q.ByMeter = nil, true; !strings.Contains(billOf(t, c, q).warnings, `: "d";`) {
+			t.Errorf("the bill of a %s is %+v", kind, billOf(t, c, q))
+		}
+		for meter, warns := range map[string]bool{"b": true, "c": false, "d": true, "e": false} {
+			if q.Meters, q.ByMeter = []string{"a", meter}, false; (billOf(t, c, q).warnings != "") != warns {
+				t.Errorf("the %s of a and %s is %+v", kind, meter, billOf(t, c, q))
+			}
 		}
 	}
 }

@@ -87,6 +87,10 @@ func (s *survey) endOfSearch(to int64) int64 {
 // reach returns how far before and after its span a report of energy must read every meter.
 func (s *survey) reach() (before, after int64) {
 	hold, longest := int64(s.terms.Hold), int64(s.terms.HoldFor(s.facts.dated.LongestInterval))
+	neighbour := int64(s.facts.dated.LongestInterval * 3 / 2)
+	if neighbour > 0 { // How long an interval lasts depends on whether its neighbour is missing.
+		neighbour = max(neighbour, int64(s.terms.Bucket))
+	}
 	switch q := s.terms.Kind.Quantity; {
 	case s.outskirts != nil:
 		return 0, 0
@@ -96,10 +100,10 @@ func (s *survey) reach() (before, after int64) {
 		return longest, 0
 	case q == point.PowerEnd:
 		return 0, longest
-	case q == point.Energy: // How long an interval lasts depends on whether its neighbour is missing.
-		return longest, int64(s.facts.dated.LongestInterval * 3 / 2)
+	case q == point.Energy:
+		return longest, neighbour
 	}
-	return int64(s.facts.dated.LongestInterval * 3 / 2), longest
+	return neighbour, longest
 }
 
 // lacks reports for each side whether a meter needs readings from beyond the time that has been read. Unless it is a total, those

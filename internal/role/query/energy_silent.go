@@ -92,33 +92,52 @@ func (r *Reader) reporting(ctx context.Context, q plan.Plan, s *survey, within p
 	whole = r.eachRow(ctx, q, program{op: opNewest, survey: s}, func(last *Rows) bool {
 		switch _, excepted := slices.BinarySearch(except, string(last.Meter)); {
 		case excepted:
-		case last.Raw() && last.Values[0][0] == point.Missing || !last.Raw() && last.Fields[0].Counts[0] == 0:
+		case lacksField(last):
 			lacking = append(lacking, string(last.Meter))
 		default:
 			meters = append(meters, string(last.Meter))
 		}
 		return len(meters) < most && len(meters)+len(lacking) < mostListed
 	})
-	// Most have sent the field not long before their last row, so time is read backwards, in ever longer stretches.
-	bucket := int64(r.View().Settings.ColdBucket)
-	for length, to := 2*hour, within.To; whole && len(lacking) > 0 && to > within.From; length = min(length, math.MaxInt64/outskirtsGrowth) * outskirtsGrowth {
-		from, known := max(within.From, roundDown(max(0, min(to, s.horizon)-length), bucket)), len(meters)
-		for some := range slices.Chunk(lacking, mostWaiting) {
-			sums := plan.Plan{Scan: plan.Scan{Meters: some, From: from, To: to, Skip: q.Skip}, Terms: plan.Terms{Memory: q.Memory, Timeout: max(1, deadline.Left())}}
-			whole = whole && r.eachRow(ctx, sums, program{op: opSumByMeter, survey: s}, func(sum *Rows) bool {
-				if sum.Fields[0].Counts[0] > 0 {
-					meters = append(meters, string(sum.Meter))
-				}
-				return len(meters) < most
-			})
-		}
-		lacking, to = slices.DeleteFunc(lacking, func(meter string) bool {
-			_, found := slices.BinarySearch(meters[known:], meter)
-			return found
-		}), from
+	if whole {
+		terms := plan.Plan{Scan: plan.Scan{Skip: q.Skip}, Terms: plan.Terms{Memory: q.Memory, Timeout: deadline.Left()}}
+		var found []string
+		found, _, whole = r.sending(ctx, terms, s, lacking, within, most-len(meters))
+		meters = append(meters, found...)
 	}
 	slices.Sort(meters)
 	return meters, whole
+}
+
+// lacksField reports whether the only field of a meter's last row has no value.
+func lacksField(last *Rows) bool {
+	return last.Raw() && last.Values[0][0] == point.Missing || !last.Raw() && last.Fields[0].Counts[0] == 0
+}
+
+// sending divides some meters, which are in order, into those that have a value of a plan's field within a span, and the rest. It
+// reports whether it has found all the former, which it has not if they are most.
+func (r *Reader) sending(ctx context.Context, q plan.Plan, s *survey, meters []string, within point.Span, most int) (found, rest []string, whole bool) {
+	deadline, bucket := sched.After(r.rt, q.Timeout), int64(r.View().Settings.ColdBucket)
+	// Most have sent the field not long before the end, so time is read backwards, in ever longer stretches.
+	q.From, rest, whole = within.To, meters, true
+	for length := 2 * hour; whole && len(rest) > 0 && q.From > max(0, within.From); length = min(length, math.MaxInt64/outskirtsGrowth) * outskirtsGrowth {
+		q.From, q.To = max(within.From, roundDown(max(0, min(q.From, s.horizon)-length), bucket)), q.From
+		known := len(found)
+		for q.Meters = range slices.Chunk(rest, mostWaiting) {
+			q.Timeout = max(1, deadline.Left())
+			whole = whole && r.eachRow(ctx, q, program{op: opSumByMeter, survey: s}, func(sum *Rows) bool {
+				if sum.Fields[0].Counts[0] > 0 {
+					found = append(found, string(sum.Meter))
+				}
+				return len(found) < most
+			})
+		}
+		rest = slices.DeleteFunc(rest, func(meter string) bool {
+			_, has := slices.BinarySearch(found[known:], meter)
+			return has
+		})
+	}
+	return found, rest, whole
 }
 
 // eachRow yields the only row of each meter in an answer, and reports whether it came to their end.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -277,7 +278,7 @@ func (p *parser) survey() *survey {
 	if s.terms.First, s.older = s.terms.Kind, len(p.Rest) == 0; !s.older {
 		s.facts = p.factSources()
 		s.terms.First, _ = point.ParseFieldKind(string(p.text()))
-		s.terms.Due = s.at
+		s.terms.Due = flag(s.since == math.MaxInt64, s.at) // Any other router means the present by it, or marks its answer.
 		s.terms.OwnHolds, s.terms.OnlyBreaks, s.read = p.Int() != 0, p.Int() != 0, point.Span{From: p.Int(), To: p.Int()}
 	}
 	if len(p.Rest) > 0 {

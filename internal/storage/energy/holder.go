@@ -175,21 +175,28 @@ func (n *holder) intervalAt(t int64) int64 {
 	return int64(n.facts.IntervalAt(t))
 }
 
-// endOf returns up to when a reading lasts, given the time of the next. An interval gets no longer because the next is missing, but
-// its stamp may be off by half its length.
-func (n *holder) endOf(t, next int64) int64 {
-	if interval := n.intervalAt(t); interval > 0 && next > later(t, interval+interval/2) {
-		next = later(t, interval)
+// lasts returns for how long a reading counts whose neighbour is a gap away. An interval gets no longer because its neighbour is
+// missing, but its stamp may be off by half its length. A gap that a cold row could hide lacks whole intervals, as its count would show.
+func (n *holder) lasts(stamp, gap int64) int64 {
+	switch interval := n.intervalAt(stamp); {
+	case interval == 0 || gap <= interval+interval/2:
+	case gap < int64(n.terms.Bucket):
+		gap -= (intervalsIn(gap, interval) - 1) * interval
+	default:
+		gap = interval
 	}
-	return min(next, later(t, n.holdAt(t)))
+	return min(gap, n.holdAt(stamp))
 }
+
+// intervalsIn returns the nearest whole number of them in some time.
+func intervalsIn(length, interval int64) int64 { return (length + (interval-1)/2) / interval }
+
+// endOf returns up to when a reading lasts, given the time of the next.
+func (n *holder) endOf(t, next int64) int64 { return later(t, n.lasts(t, next-t)) }
 
 // startOf is endOf for a reading that stands for the time before it.
 func (n *holder) startOf(t, last int64) int64 {
-	if interval := n.intervalAt(t - 1); interval > 0 && last < t-interval-interval/2 {
-		last = t - interval
-	}
-	return max(last, t-n.holdAt(t-1))
+	return t - n.lasts(t-1, t-max(last, t-math.MaxInt64))
 }
 
 // holdFrom lets a reading last up to a time at most, and returns where it ends.
@@ -253,19 +260,19 @@ func (n *holder) at(t int64) *Sum {
 
 // Suits implements Integrator.
 func (n *holder) Suits(row *Row) bool {
-	_, sure := n.coveredBy(row)
-	return sure && n.liesInOnePlace(row.Flow) && n.intervalAt(row.Flow.Ends[0].Time) == n.intervalAt(row.Flow.Last().Time)
+	first, last := row.Flow.Ends[0].Time, row.Flow.Last().Time
+	interval := n.intervalAt(first)
+	return n.liesInOnePlace(row.Flow) && interval == n.intervalAt(last) && (n.missingIn(row) == 0 || (last-first)%interval == 0)
 }
 
-// coveredBy returns how much of the time from a row's first reading to its last is covered, and whether the row shows that. Its
-// count shows missing intervals, but not by how much the stamps around them are off.
-func (n *holder) coveredBy(row *Row) (_ int64, sure bool) {
+// missingIn returns the time of the intervals that a row's count shows to be missing between its first reading and its last.
+func (n *holder) missingIn(row *Row) int64 {
 	first := row.Flow.Ends[0].Time
-	length, interval := row.Flow.Last().Time-first, n.intervalAt(first)
-	if interval == 0 || length/interval < row.Count-1 || length-(row.Count-1)*interval <= interval/2 {
-		return length, true
+	interval := n.intervalAt(first)
+	if interval == 0 {
+		return 0
 	}
-	return (row.Count - 1) * interval, length%interval == 0
+	return max(0, intervalsIn(row.Flow.Last().Time-first, interval)-(row.Count-1)) * interval
 }
 
 // AddRow implements Integrator.
@@ -280,8 +287,8 @@ func (n *holder) AddRow(row *Row) {
 	first, last := flow.Ends[0], *flow.Last()
 	n.add(first)
 	if sum := n.at(first.Time); sum != nil {
-		length, sure := n.coveredBy(row)
-		if sum.Estimated = sum.Estimated || !sure; length < last.Time-first.Time {
+		length := last.Time - first.Time - n.missingIn(row)
+		if length < last.Time-first.Time {
 			n.noteMissing(first.Time, last.Time)
 		}
 		switch {

@@ -111,7 +111,12 @@ func (o *EnergyOracle) holdAt(meter string, t int64) int64 {
 // lasts returns for how long a reading counts whose neighbour is so far away.
 func (o *EnergyOracle) lasts(meter string, stamp, gap int64) int64 {
 	if interval := int64(factAt(o.Facts[meter].Intervals, stamp)); o.Kind.Quantity.IsInterval() && interval > 0 && gap > interval*3/2 {
-		gap = interval
+		if gap >= int64(5*time.Minute) {
+			gap = interval
+		}
+		for gap > interval*3/2 {
+			gap -= interval
+		}
 	}
 	return min(gap, o.holdAt(meter, stamp))
 }
