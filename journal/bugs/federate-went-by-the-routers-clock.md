@@ -7,7 +7,8 @@
 **Cause.** The default time of a scrape and of an instant query was the wall clock's.
 
 **Fix.** It is the cluster's live time, or the router's own if that is up to 10 s later. If the two are further apart, the answer warns, since either may be the wrong one.
+The first version believed the saved view of a router that had started without control, which a tester found. A live time that far behind must now be borne out by control or by a pledge, or the answer is a 503.
 
-**Test.** `TestThePresentIsTheClustersWhateverTheRoutersClockSays`.
+**Test.** `TestThePresentIsTheClustersWhateverTheRoutersClockSays` and `TestTheTimeOfASavedViewIsNotThePresent`.
 
 **Cost.** None.

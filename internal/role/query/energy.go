@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 	"unsafe"
@@ -75,7 +76,7 @@ func (r *Reader) energySurvey(q *plan.Plan, field int, hold time.Duration) (*sur
 		Hold: cmp.Or(hold, max(DefaultHold, settings.ColdBucket)), Bucket: settings.ColdBucket, OwnHolds: hold == 0,
 	}
 	switch {
-	case s.terms.Kind.Quantity == 0 && !s.confirmed:
+	case errors.Is(unconfirmed, errOutdated), s.terms.Kind.Quantity == 0 && !s.confirmed:
 		return nil, unconfirmed
 	case s.terms.Kind.Quantity == 0:
 		return nil, rpc.Errorf(rpc.Invalid, "the field %[1]s has no kind, so its energy is not defined; declare one with "+

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -107,31 +108,55 @@ func (r *Reader) now() int64 {
 	view := r.agent.View()
 	clock := view.Clock
 	clock.Time = max(clock.Time, r.agent.Reckon())
-	if pledged := view.Horizon(); pledged > clock.Horizon {
+	if pledged := furthestPledge(view); pledged > clock.Horizon {
 		return max(clock.Now(), pledged-int64(view.Settings.Reach()))
 	}
 	return clock.Now()
 }
 
+// furthestPledge is at least the view's horizon, which one store that is away holds back.
+func furthestPledge(view *cluster.View) int64 {
+	furthest := view.Horizon()
+	for group := range view.Groups {
+		furthest = max(furthest, view.Pledged(timeline.GroupID(group)))
+	}
+	return furthest
+}
+
+var errNoPresent = rpc.Errorf(rpc.Unavailable, "this router's clock is ahead of the last time that it heard, and nobody confirms either; give time, or ask again")
+
 // Present returns the time for a question that names none, and whether this router's own clock bears that out. The live time trails
 // the true one by a message's way, so a clock that is just ahead of it is believed.
-func (r *Reader) Present(ctx context.Context) (_ time.Time, agreed bool) {
+func (r *Reader) Present(ctx context.Context) (_ time.Time, agreed bool, _ error) {
+	// A router that has just started has only the time of its saved view.
+	if view := r.View(); time.Duration(r.rt.Now()-r.now()) > cluster.SmallJump && furthestPledge(view) == view.Clock.Horizon {
+		if view, err := r.agent.Fresh(coveringTimeout); err != nil && furthestPledge(view) == view.Clock.Horizon {
+			return time.Time{}, false, errNoPresent
+		}
+	}
 	live, own := r.nowOf(ctx), r.rt.Now()
 	if time.Duration(own-live).Abs() > cluster.SmallJump {
-		return time.Unix(0, live), false
+		return time.Unix(0, live), false, nil
 	}
-	return time.Unix(0, max(live, own)), true
+	return time.Unix(0, max(live, own)), true, nil
 }
+
+var errOutdated = rpc.Errorf(rpc.Unavailable, "the cluster's fields or their kinds have changed since this router last reached control; ask another")
 
 // confirm returns a view that has all that the selected meters' readings from the selector's start on depend on: their partitions,
 // their fields and the kinds of those. If neither control nor their stores answer, it returns the router's own with an error.
 func (r *Reader) confirm(sel point.Selector, timeout time.Duration) (*cluster.View, error) {
 	sel.To = math.MaxInt64
 	sel.From = min(max(0, sel.From), sel.To-1)
-	if _, err := r.agent.Covering(sel, min(coveringTimeout, timeout)); err != nil {
-		return r.View(), rpc.Errorf(rpc.Unavailable, "this router cannot confirm that it knows the cluster's fields; ask again: %v", err)
+	_, err := r.agent.Covering(sel, min(coveringTimeout, timeout))
+	view := r.View()
+	if r.IsOutdated != nil && r.IsOutdated(view) { // Stores that are cut off from control pledge all the same.
+		return view, errOutdated
 	}
-	return r.View(), nil
+	if err != nil {
+		return view, rpc.Errorf(rpc.Unavailable, "this router cannot confirm that it knows the cluster's fields; ask again: %v", err)
+	}
+	return view, nil
 }
 
 // ConfirmedView returns a view that has every field and kind that was declared before the context's answer began. It returns the

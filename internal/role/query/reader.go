@@ -42,6 +42,8 @@ type Agent interface {
 type Reader struct {
 	// Memory is what all of its queries share.
 	Memory *admit.Budget
+	// IsOutdated, if set, reports whether a view is known to lack a change of the fields or their kinds.
+	IsOutdated func(*cluster.View) bool
 
 	rt        sched.Runtime
 	agent     Agent

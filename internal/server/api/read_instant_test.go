@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
@@ -35,6 +36,23 @@ func TestThePresentIsTheClustersWhateverTheRoutersClockSays(t *testing.T) {
 	r := newFeederRig(t, 0, "", series("a", monday.Add(-time.Minute), time.Minute, 500))
 	expectOf(t, r, "/federate?match[]=load", `200|load{meter="a"} 500|wattshed_federate_warnings 1`)
 	expectOf(t, r, "/api/v1/query?query=load", `200|"500"|clock`)
+}
+
+// alone is a router that has just started, and reaches no control.
+type alone struct{ feederRig }
+
+func (a alone) Fresh(time.Duration) (*cluster.View, error) {
+	return a.View(), rpc.Errorf(rpc.Unavailable, "control is down")
+}
+
+func TestTheTimeOfASavedViewIsNotThePresent(t *testing.T) {
+	r := alone{newFeederRig(t, 0, "", series("a", time.Now().Add(-time.Hour), time.Hour-time.Minute, 5, 500))}
+	r.Current.Clock.Time = time.Now().Add(-time.Hour).UnixNano()
+	r.Current.Clock.Horizon = r.Current.Clock.Time
+	expectOf(t, r, "/federate?match[]=load", "503|give time")
+	r.Current.Groups = []cluster.Group{{}, {ID: 1, Members: []cluster.Member{{Node: "s"}}}, {ID: 2, Members: []cluster.Member{{Node: "away"}}}}
+	r.Current = r.Current.WithPledges(map[string]cluster.Pledge{"s": {Below: time.Now().Add(r.Current.Settings.Reach()).UnixNano()}})
+	expectOf(t, r, "/federate?match[]=load", `200|load{meter="a"} 500|wattshed_federate_warnings 0`)
 }
 
 // switching moves the meter a to another feeder once it has been asked for the labels twice.

@@ -70,7 +70,9 @@ func (p *parquetFormat) appendRows(dst []byte, r *query.Rows) []byte {
 func (p *parquetFormat) end(dst []byte, err error) []byte {
 	p.out = dst
 	extent := http.Header{}
-	setExtentHeaders(extent, p.form, p.answer)
+	if setExtentHeaders(extent, p.form, p.answer); p.answer.Figures != nil {
+		warnOfUnplaced(extent, p.answer)
+	}
 	for _, name := range slices.Sorted(maps.Keys(extent)) {
 		p.writer.SetMetadata(name, strings.Join(extent[name], " "))
 	}

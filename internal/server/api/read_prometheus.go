@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,11 +143,14 @@ const clockWarning = "this router's clock and the cluster's disagree, and the pr
 
 // timeOf returns the time of an instant query, which is the present by default.
 func (p *promAPI) timeOf(f *readForm) (_ time.Time, warnings []string) {
-	present, agreed := p.reader.Present(f.ctx)
-	if !agreed && f.text("time") == "" {
+	if f.text("time") != "" {
+		return f.promTime("time", time.Time{}), nil
+	}
+	present, agreed, err := p.reader.Present(f.ctx)
+	if f.err = cmp.Or(f.err, err); !agreed {
 		warnings = []string{clockWarning}
 	}
-	return f.promTime("time", present), warnings
+	return present, warnings
 }
 
 func (p *promAPI) overRange(w http.ResponseWriter, _ *http.Request, f *readForm) error {

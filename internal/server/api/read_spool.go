@@ -17,9 +17,9 @@ import (
 // So a table with no end_mark is made whole in a file first.
 
 // needsLength reports whether a table with no end_mark is made whole first. Parquet shows a cut by its missing footer, but in HTTP/1.0
-// a download of one would not fail, and the feed's headers depend on all its rows.
+// a download of one would not fail, and the headers of the feed and of figures depend on all their rows.
 func (f *readForm) needsLength(answer *query.Answer) bool {
-	return f.format == "csv" || f.unframed || answer.IsFeed()
+	return f.format == "csv" || f.unframed || answer.IsFeed() || answer.Figures != nil
 }
 
 // maxSpooled bounds all the files of a process together.

@@ -14,6 +14,7 @@ func (p *process) readerOf(n *node.Node) *query.Reader {
 	if p.reader == nil {
 		p.reader = query.NewReader(n.Agent.Runtime, n.Agent)
 		p.reader.Within(n.Agent.Memory, n.Agent.Scheduler)
+		p.reader.IsOutdated = p.hearsay.outdates
 	}
 	return p.reader
 }

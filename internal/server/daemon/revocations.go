@@ -15,7 +15,8 @@ import (
 )
 
 // Reads go on while control is down, so a node cannot refuse a token merely because it hears nothing. But the cold store records each
-// revocation. While control is silent, stores read that record, and every node asks some stores what they know.
+// revocation. While control is silent, stores read that record, and every node asks some stores what they know. The same
+// rounds show that the fields or their kinds have changed.
 
 const (
 	// The rounds are leastHearsayPause apart, or hearsayPausePerNode for each node of a large cluster.
@@ -36,13 +37,16 @@ type revocations struct {
 	// Kept has all the tokens of the store's view, if that is Newer than the asker's.
 	Kept  []tokenID
 	Newer bool
+	// FieldsSlot is that of the last order which changes the fields or their kinds, if the store's view lacks it.
+	FieldsSlot uint64 `json:",omitempty"`
 }
 
 // hearsay has the revocations that a node has learned of without control.
 type hearsay struct {
-	mu     sync.RWMutex
-	tokens map[tokenID]bool
-	hosts  cluster.Revocations
+	mu         sync.RWMutex
+	tokens     map[tokenID]bool
+	hosts      cluster.Revocations
+	fieldsSlot uint64
 }
 
 func idOf(t *cluster.Token) tokenID { return tokenID{t.Name, t.Created} }
@@ -59,6 +63,13 @@ func (h *hearsay) revokedBefore(host string) int64 {
 	return h.hosts[host]
 }
 
+// outdates reports whether the record has fields or kinds that a view lacks.
+func (h *hearsay) outdates(view *cluster.View) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.fieldsSlot > view.Record.Last
+}
+
 // add takes what is known elsewhere. The view is the one that was asked about.
 func (h *hearsay) add(view *cluster.View, known revocations) {
 	h.mu.Lock()
@@ -66,6 +77,7 @@ func (h *hearsay) add(view *cluster.View, known revocations) {
 	if h.tokens == nil {
 		h.tokens, h.hosts = map[tokenID]bool{}, cluster.Revocations{}
 	}
+	h.fieldsSlot = max(h.fieldsSlot, known.FieldsSlot)
 	for _, id := range known.Tokens {
 		h.tokens[id] = true
 	}
@@ -84,20 +96,20 @@ func (h *hearsay) add(view *cluster.View, known revocations) {
 func (h *hearsay) isEmpty() bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return len(h.tokens)+len(h.hosts) == 0
+	return len(h.tokens)+len(h.hosts) == 0 && h.fieldsSlot == 0
 }
 
 func (h *hearsay) forget() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.tokens, h.hosts = nil, nil
+	h.tokens, h.hosts, h.fieldsSlot = nil, nil, 0
 }
 
 // tell returns what a node whose view has some revision may lack.
 func (h *hearsay) tell(view *cluster.View, revision uint64) revocations {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	known := revocations{Tokens: slices.Collect(maps.Keys(h.tokens)), Hosts: cluster.Revocations{}, Newer: view.Revision > revision}
+	known := revocations{Tokens: slices.Collect(maps.Keys(h.tokens)), Hosts: cluster.Revocations{}, Newer: view.Revision > revision, FieldsSlot: h.fieldsSlot}
 	if known.Newer {
 		maps.Copy(known.Hosts, view.Revoked)
 		for i := range view.Tokens {
@@ -119,9 +131,6 @@ func (p *process) followRevocations(ctx context.Context) {
 	rpc.HandleJSON(p.agent.Endpoint, rpc.KindReached, func(_ string, revision uint64) (bool, error) {
 		return p.agent.Await(patience, func(v *cluster.View) bool { return v.Revision >= revision }).Revision >= revision, nil
 	})
-	if p.guard.Credentials == nil {
-		return
-	}
 	if p.agent.Identity.Has(cluster.Store) {
 		rpc.HandleJSON(p.agent.Endpoint, rpc.KindRevocations, func(_ string, revision uint64) (revocations, error) {
 			return p.hearsay.tell(p.agent.View(), revision), nil
@@ -162,6 +171,10 @@ func (p *process) readRevocations(view *cluster.View) {
 		}
 		for _, order := range page.Entries {
 			known := revocations{Hosts: order.Hosts}
+			inView := slices.ContainsFunc(view.Record.Pending, func(own cluster.Order) bool { return own.ID == order.ID && !own.Blank() })
+			if !inView && (order.AddsFields() || order.Settings["field_kinds"] != nil) {
+				known.FieldsSlot = order.Slot
+			}
 			for name, created := range order.Tokens {
 				known.Tokens = append(known.Tokens, tokenID{name, created})
 			}
