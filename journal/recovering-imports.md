@@ -16,6 +16,6 @@ Each is acknowledged only once a manifest names it. So the bucket is complete ev
 | Name the other history's file in the catalog | Its intent may be from before the histories parted. A sweep by an earlier catalog may then delete it, since what is dead once is dead for good |
 | **Mark it as missing, then copy the file as the next version** | Chosen. Both edits exist in cluster format 5, the copy is read back, and the mark is in the log for every later leader |
 
-A manifest alone may be a drill's. A drill whose control runs leaves an order in the bucket, so nothing is taken until an operator has chosen, and what is dropped stays dropped. A drill at the cluster's own addresses, with no `--drill` and with its control down, looks exactly like a rollback.
+A manifest alone may be a drill's. The first version, in `d3fd603c`, took its tables once no rival had shown itself. But a drill at the cluster's own addresses, with its control down, looks exactly like a rollback, so that guess could serve a drill's labels. Control now lists such versions as an order that it lacks, and the operator takes or drops it.
 
 Imported points are declared lost, and not taken back. The group may have rewritten the same window since, and summaries cannot be compared point by point. Repeating an import does no harm, so the operator has a cure.

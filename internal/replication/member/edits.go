@@ -40,6 +40,15 @@ func (a *Agent) RecordTables(tables cluster.Tables) error {
 	return err
 }
 
+// SuspectTables tells control of versions that only a manifest shows, so that it asks an operator.
+func (a *Agent) SuspectTables(tables cluster.Tables, manifest *cluster.Portrait) (err error) {
+	if a.View().Format >= cluster.FormatSuspectedTables {
+		news := cluster.TablesNews{Tables: tables, Manifest: &cluster.Portrait{Slot: manifest.Slot, Revision: manifest.Revision}}
+		_, err = callControl[struct{}](a, rpc.KindTables, statusTimeout, news)
+	}
+	return err
+}
+
 // RecordLull has control publish a group's lull.
 func (a *Agent) RecordLull(lull cluster.Lull) error {
 	_, err := callControl[struct{}](a, rpc.KindLull, statusTimeout, lull)

@@ -84,7 +84,7 @@ func (s *Service) Start() {
 	rpc.HandleJSON(endpoint, rpc.KindHistory, s.serveHistory)
 	handle(s, rpc.KindPortrait, (*leader).takePortrait)
 	handle(s, rpc.KindFork, (*leader).takeFork)
-	handle(s, rpc.KindTables, (*leader).recordTables)
+	handle(s, rpc.KindTables, (*leader).hearOfTables)
 	handle(s, rpc.KindLull, (*leader).recordLull)
 	handle(s, rpc.KindLearn, (*leader).learn)
 	handleOrder(s, rpc.KindToken, (*leader).token)

@@ -43,6 +43,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	estate := recovery.Estate{Agent: s.agent}
 	s.tier.Bequeath, s.tier.GivenUp = estate.Bequeath, estate.GivenUp
 	s.tier.Record = func() cluster.Record { return s.agent.View().Record }
+	s.tier.SuspectTables = s.agent.SuspectTables
 	s.tier.CheckDeletes = func() (bool, error) { return s.tier.FindLackedDelete(s.agent.View, s.agent.Site()) }
 	rpc.HandleJSON(s.agent.Endpoint, rpc.KindRecord, s.serveRecord)
 	s.rollCalls, s.shelf = rollcall.Start(s.agent, current), shelving.Start(s.agent, s.host.FS, s.tier.Store)

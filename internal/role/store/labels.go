@@ -111,6 +111,9 @@ func (l labelLeader) machine() (*machine, error) {
 		return nil, err
 	}
 	if len(m.Catalog().Labels) > 0 && m.mayLackImports(m.doubts.Load()) {
+		if away := m.store.tier.Unreachable(); away != nil { // A router would retry until its patience is over.
+			return nil, rpc.Errorf(rpc.Failed, "group %d has restarted without a member, and cannot check its labels with the cold store: %.300v", l.replica.Group, away)
+		}
 		return nil, errUncompared
 	}
 	return m, m.markLostTables()

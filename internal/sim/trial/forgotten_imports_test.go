@@ -25,6 +25,7 @@ type forgetting struct {
 	router, third *host
 	old           []*host
 	images        []sim.Image
+	wanted        string // the number of the import whose tables may be listed
 }
 
 func playForgetting(test *testing.T, script func(*forgetting), changes ...func(*cluster.Settings)) {
@@ -32,7 +33,7 @@ func playForgetting(test *testing.T, script func(*forgetting), changes ...func(*
 	play(test, controlApart(3), func(t *trial) {
 		t.awaitRecords()
 		t.onEvent = func(*host) { clear(t.elected) } // The old disks count their terms anew.
-		f := &forgetting{trial: t, router: t.with(cluster.Router)[0], third: t.leading(labels.Group)}
+		f := &forgetting{trial: t, router: t.with(cluster.Router)[0], third: t.leading(labels.Group), wanted: "2"}
 		f.old = t.where(func(h *host) bool { return h != f.third })
 		script(f)
 	}, append(changes, func(s *cluster.Settings) { s.Autopilot = false })...)
@@ -180,16 +181,16 @@ func (f *forgetting) importTables(number int) {
 	})
 }
 
-// listTables fails the trial if a listing shows other tables than those of the second import.
+// listTables fails the trial if a listing shows other tables than the wanted ones.
 func (f *forgetting) listTables() error {
-	want, agent := "2", f.router.node.Agent
+	agent := f.router.node.Agent
 	return f.ask(f.router, func() error {
 		labelled, err := labelling.List(agent, point.Selector{}, 1)
-		if err == nil && (len(labelled.Rows) != 1 || labelled.Rows[0].Values[0] != want) {
+		if err == nil && (len(labelled.Rows) != 1 || labelled.Rows[0].Values[0] != f.wanted) {
 			f.Fail(fmt.Errorf("lost: the labels are %+v", labelled.Rows))
 		}
 		exchanged, failure := labelling.ListExchanges(agent, point.Selector{}, 1)
-		if failure == nil && (len(exchanged.Rows) != 1 || exchanged.Rows[0].Meter != want) {
+		if failure == nil && (len(exchanged.Rows) != 1 || exchanged.Rows[0].Meter != f.wanted) {
 			f.Fail(fmt.Errorf("lost: the exchanges are %+v", exchanged.Rows))
 		}
 		return errors.Join(err, failure)
@@ -227,11 +228,44 @@ func TestForgottenTablesComeBackWithTheThirdDisk(test *testing.T) {
 	})
 }
 
-func TestForgottenTablesComeBackFromTheBucketAlone(test *testing.T) {
+// A drill leaves the same in the bucket.
+func TestForgottenTablesThatOnlyTheBucketShowsAwaitAnOperator(test *testing.T) {
+	for name, drops := range map[string]bool{"taken": false, "dropped": true} {
+		test.Run(name, func(test *testing.T) {
+			playForgetting(test, func(f *forgetting) {
+				mend := f.forgetTables(func() { f.takeDown(f.third, true); f.third.machine.Disk.Wipe() })
+				mend()
+				f.third.keptDown--
+				f.throughout(time.Minute, func() {
+					if f.listTables() == nil {
+						f.Fail(errors.New("the tables are taken unasked"))
+					}
+				})
+				f.requireProblem("orders_in_doubt")
+				f.dropsOrder = func(cluster.LackedOrder) bool { return drops }
+				if drops {
+					f.wanted = "1"
+				}
+				f.giveUp(f.router)
+				f.await("the tables", time.Minute, f.listTables)
+				f.Sleep(time.Minute)
+				if f.routersView().OrdersInDoubt() {
+					test.Error("the operator is asked again")
+				}
+			}, func(s *cluster.Settings) { s.LateWindow = 30 * time.Second })
+		})
+	}
+}
+
+func TestTablesAreRefusedAtOnceWhileNeitherTheBucketNorTheThirdDiskAnswers(test *testing.T) {
 	playForgetting(test, func(f *forgetting) {
-		f.forgetTables(func() {})
-		f.await("the later tables", 2*time.Minute, func() error { return f.listTables() })
-	}, func(s *cluster.Settings) { s.LateWindow = 30 * time.Second })
+		f.forgetTables(func() { f.cold.Failure = 1 })
+		f.Sleep(10 * time.Second)
+		began := f.Elapsed()
+		if err := f.listTables(); err == nil || f.Elapsed()-began > time.Second {
+			test.Errorf("after %v a listing gets %v", f.Elapsed()-began, err)
+		}
+	})
 }
 
 func TestForgottenTablesThatNoManifestNamesAreRefused(test *testing.T) {

@@ -97,14 +97,18 @@ func (k *Keeper) reckon() error {
 }
 
 // accountsForTables reports whether the group has a history's labels and exchanges, has marked them as missing, or is not to take them.
-// It marks them if that is due.
+// A manifest may be a drill's, so it only has an operator asked, once that is due.
 func (k *Keeper) accountsForTables(h *history, due bool) bool {
 	record := k.tier.record()
-	edit, lacks := LostTables(k.folder, k.catalog, VersionsOf(&h.last))
+	versions := VersionsOf(&h.last)
+	_, lacks := LostTables(k.folder, k.catalog, versions)
 	if !lacks || h.resumable || ruledOut(&record, &h.last, h.portrait) {
 		return true
 	}
-	return due && !record.Unsettled() && k.edit(edit) == nil
+	if due && !record.Unsettled() && h.portrait != nil && k.tier.SuspectTables != nil {
+		_ = k.tier.SuspectTables(versions, h.portrait) // The next look repeats it.
+	}
+	return false
 }
 
 // onlyImported reports whether there are forgotten histories, and none has stored points but by imports of cold time. It returns that time.

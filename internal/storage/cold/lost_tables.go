@@ -9,9 +9,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A group can forget an import of labels or exchanges. Control's record, a copy that was set aside or a manifest may show that. The group
-// then commits a missing table, so that no leader serves the older one. A manifest named the file before the import was acknowledged, so
-// the group looks for it there, and copies it as its next version.
+// A group can forget an import of labels or exchanges. Control may know of it, or learn of it from a copy that was set aside or from an
+// operator. The group then commits a missing table, so that no leader serves the older one. A manifest named the file before the import
+// was acknowledged, so the group looks for it there, and copies it as its next version.
 
 // VersionsOf returns the versions of a catalog's labels and exchanges.
 func VersionsOf(c *catalog.Catalog) cluster.Tables {

@@ -49,6 +49,8 @@ type Tier struct {
 	Former func() string
 	// Record, if set, returns what control knows of the record of orders.
 	Record func() cluster.Record
+	// SuspectTables, if set, has an operator asked about the versions in a manifest of a history that the group may have forgotten.
+	SuspectTables func(cluster.Tables, *cluster.Portrait) error
 	// CheckDeletes, if set, returns an *objstore.LackedDelete if the bucket records one, and whether this site may be a copy.
 	CheckDeletes func() (away bool, _ error)
 	// Bequeath, if set, returns once control has declared lost the strays in the manifest of a group's lost history.
