@@ -83,6 +83,9 @@ const FormatRevocations Format = 6
 // FormatOwnEnergy has reports of energy that count only the readings of a limited reader's own time.
 const FormatOwnEnergy Format = 6
 
+// FormatSuspectedTables has the Manifest of TablesNews.
+const FormatSuspectedTables Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

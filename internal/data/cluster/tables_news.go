@@ -6,6 +6,3 @@ type TablesNews struct {
 	// Manifest is set if only a manifest shows them, which may be a drill's. It has the Slot and the Revision of that one's portrait.
 	Manifest *Portrait `json:",omitempty"`
 }
-
-// FormatSuspectedTables has the Manifest of TablesNews.
-const FormatSuspectedTables Format = 6
