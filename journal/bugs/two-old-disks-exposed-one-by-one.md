@@ -12,6 +12,13 @@ The first was exposed 0.9 s before the second, and its replicas were copied anew
 **Fix.** The timer is gone. While a group has a bad disk, control lists its other disks in the group's record. Each stays there until the mending is over and its node has heard from every observer.
 A node reports a disk that had run before it was exposed. It keeps on disk who had not answered, so a restart in between hides nothing. If the listed disks that prove old make a majority with the bad one, control declares a loss that is not proven.
 
+**What that fix got wrong,** as a tester and another fixer found, both models:
+
+- A disk that was lost and replaced before anyone exposed it did not count as bad, so the loss was silent again. It counts now, from the moment that it has left the group's log. Counting it sooner would give one old disk beside a dead store a false loss.
+- With a member of control down, a disk stays listed for good. One that went back long after the mending then gave a false loss of all history. The record now has the boot in which each disk was first heard afterwards, and the node says which boots can have been old.
+- A replica that was set aside whole counted as a bad disk.
+- A power cut just after a late exposure undid it, since control then had the mark of the new boot. A node now also compares the mark before that one.
+
 | Other options, on paper | Why not |
 |---|---|
 | Declare a loss if any replica was copied since the old disk's start | One old disk beside a move would give a false loss |
@@ -19,6 +26,6 @@ A node reports a disk that had run before it was exposed. It keeps on disk who h
 | Let the node judge by its own view | That view went back with the disk, so an earlier mending looks like a new one |
 | Declare a loss whenever a listed disk changes | Replacing disks one after another would give false losses |
 
-**Test.** `TestTwoOldDisksShowALossThoughOneReachesControlMuchLater`, also with restarts of the store and of control, and `TestAnOldDiskAfterAnotherWasMendedShowsNoLoss`, with planted bugs.
+**Test.** `TestTwoOldDisksShowALossThoughOneReachesControlMuchLater`, also with restarts of the store and of control, and `TestAnOldDiskAfterAnotherWasMendedShowsNoLoss`, with planted bugs. `marks_test.go` has the later cases too.
 
 **Cost.** Version 6 of the report, and a few more revisions of a group's record for each bad disk. Repair no longer waits 3 s. The loss covers all earlier time, since nothing dates the old disks. Before cluster format 6 there is neither timer nor record.

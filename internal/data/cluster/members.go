@@ -127,6 +127,8 @@ type Unchecked struct {
 type NodeDisk struct {
 	Node string
 	Disk uint64
+	// Boot is the Nonce of the boot in which it was first heard after the mending, or 0. A disk that goes back later has done no harm.
+	Boot uint64 `json:",omitempty"`
 }
 
 // RebuiltAfter returns when the group was first rebuilt after the rebuilding at a time, or timeline.Open.

@@ -30,9 +30,11 @@ type Report struct {
 	// Forgetful is set by a store that leads a group of which the cold store shows a later history.
 	Forgetful bool
 	// Unchecked is set by a store until all who may have seen its disk get further have said that they have not. RanOld is the last
-	// identity under which its disk had run before it was exposed as an old copy, or 0.
+	// identity under which its disk had run before it was exposed as an old copy, or 0. OldBoots has the Nonce of each boot in which
+	// it may have been one.
 	Unchecked bool
 	RanOld    uint64
+	OldBoots  []uint64
 }
 
 // AsideReport describes a copy of a replica that the node has set aside.

@@ -43,7 +43,7 @@ func TestAClusterOfTheBaseFormatGetsReportsThatItsProgramsKnow(t *testing.T) {
 	sent := randomReport(1)
 	data := sent.Encode(BaseFormat)
 	sent.Usage.Stolen, sent.Usage.Meters, sent.Usage.Work = 0, 0, Work{}
-	sent.Lines.Requests, sent.Lines.Scattered, sent.Unchecked, sent.RanOld = 0, 0, false, 0
+	sent.Lines.Requests, sent.Lines.Scattered, sent.Unchecked, sent.RanOld, sent.OldBoots = 0, 0, false, 0, nil
 	for _, replica := range sent.Replicas {
 		if replica.Load != nil {
 			replica.Load.Applying = 0

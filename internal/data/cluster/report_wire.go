@@ -104,6 +104,7 @@ func (r *Report) code(c *coder) {
 	if c.version > frontReportVersion {
 		c.flag(&r.Unchecked)
 		numbers(c, &r.RanOld)
+		list(c, &r.OldBoots, func(nonce *uint64) { numbers(c, nonce) })
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 // An old copy of a disk has the right identity, but has forgotten votes and entries. Package insync keeps one such disk from doing
 // harm. This file detects it, so that it is replaced: every message carries its sender's mark, peers remember the highest, and a node
 // that starts asks them. It waits a little for their answers, which makes it less likely that several old disks go on together.
-// A disk that is exposed only after it has run tells control so, since a replica may have been copied from it meanwhile.
 
 const (
 	// clearTimeout is how long a starting node waits for peers that do not answer.
@@ -42,16 +41,17 @@ type marks struct {
 	before  map[uint64]cluster.Mark
 	unsaved map[uint64]bool
 	leaving uint64 // the disk that is being given up
-	// unasked are the observers that have not answered in this boot or, until the disk is cleared, in the one before.
-	unasked []string
-	ranOld  uint64 // as in a cluster.Report
+	// unasked are the observers that have not answered in this boot or, until the disk is cleared, in the one before. Each has the
+	// number of the boot since which it has not.
+	unasked  map[string]uint64
+	exposure durable.Exposure
 }
 
 func (m *marks) load(n *durable.Notes, self durable.Identity, synced uint64) {
 	if m.earlier = self.Boots; len(m.earlier) > 0 {
 		m.earlier[len(m.earlier)-1].Synced = synced
 	}
-	m.ranOld = self.RanOld
+	m.exposure = self.Exposure
 	n.Read(unaskedKey, &m.unasked)
 	m.seen, m.before, m.unsaved = map[uint64]cluster.Mark{}, map[uint64]cluster.Mark{}, map[uint64]bool{}
 	for _, key := range n.Keys(markKey) {
@@ -83,30 +83,6 @@ func (h *Host) Mark() cluster.Mark {
 
 // Disk returns the identity of this disk, or 0 until it is cleared.
 func (h *Host) Disk() uint64 { return h.Mark().Disk }
-
-// Unchecked reports whether some observer has yet to say how far it had seen the disk get.
-func (h *Host) Unchecked() bool {
-	h.marks.mu.Lock()
-	defer h.marks.mu.Unlock()
-	return len(h.marks.unasked) > 0 || h.marks.leaving == h.marks.own.Disk
-}
-
-// RanOld returns that of a cluster.Report.
-func (h *Host) RanOld() uint64 {
-	h.marks.mu.Lock()
-	defer h.marks.mu.Unlock()
-	return h.marks.ranOld
-}
-
-// noteUnasked records the observers that have not answered, also for the next boot.
-func (h *Host) noteUnasked(names []string) {
-	h.marks.mu.Lock()
-	defer h.marks.mu.Unlock()
-	if !slices.Equal(h.marks.unasked, names) {
-		h.marks.unasked = slices.Clone(names)
-		h.wal.Write(nil, []wal.Note{durable.Note(unaskedKey, names)}, nil)
-	}
-}
 
 // NoteMark remembers how far another node's disk has come.
 func (h *Host) NoteMark(mark cluster.Mark) {
@@ -182,7 +158,7 @@ func (m *marks) remembers(seen cluster.Mark) bool {
 func (h *Host) clearDisk(view *cluster.View, control []string) {
 	earlier := h.marks.earlier
 	if len(earlier) == 0 {
-		h.forget(0, "", false)
+		h.forget(0, "")
 		return
 	}
 	last := earlier[len(earlier)-1]
@@ -193,7 +169,7 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 	for _, o := range all {
 		observers = append(observers, o.String())
 	}
-	waiting, unasked, behind, cleared, ran := slices.Clone(observers), h.marks.unasked, "", false, false
+	waiting, behind, cleared := slices.Clone(observers), "", false
 	for _, o := range all {
 		h.Runtime.Go(func() {
 			name, seen := o.String(), h.askMark(o, last.Disk)
@@ -201,12 +177,13 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 			defer mu.Unlock()
 			waiting = slices.DeleteFunc(waiting, func(other string) bool { return other == name })
 			if !h.marks.remembers(seen) {
-				behind, ran = name+" has seen this disk further along, so it is an old copy", ran || slices.Contains(unasked, name)
+				behind = name + " has seen this disk further along, so it is an old copy"
+				h.marks.noteExposure(last.Disk, name)
 				if cleared && h.Disk() == last.Disk {
-					h.forgetSoon(behind, true)
+					h.forgetSoon(behind)
 				}
 			} else if cleared && behind == "" && h.Disk() == last.Disk {
-				h.noteUnasked(waiting)
+				h.noteUnasked(waiting, last.Boot+1)
 			}
 			answered.Changed()
 		})
@@ -225,25 +202,23 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 	await(clearTimeout-controlTimeout, observers)
 	boot := cluster.Mark{Disk: last.Disk, Boot: last.Boot + 1, Nonce: h.Runtime.Rand()}
 	boots := slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})
-	h.writeAndWait(durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: boots, RanOld: h.RanOld()}))
+	h.writeAndWait(durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: boots, Exposure: h.Exposure()}))
 	mu.Lock()
-	reason, ranOld := behind, ran
+	reason := behind
 	if cleared = true; reason == "" {
-		h.noteUnasked(waiting) // The log is in order, so this is on the disk before anything that the boot acknowledges.
+		h.noteUnasked(waiting, boot.Boot) // The log is in order, so this is on the disk before anything that the boot acknowledges.
 		h.marks.begin(boot)
 	}
 	mu.Unlock()
 	if reason != "" {
-		h.forget(0, reason, ranOld)
+		h.forget(0, reason)
 	}
 }
 
-func (m *marks) giveUp(disk uint64, ranOld bool) {
+func (m *marks) giveUp(disk uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.leaving = disk; ranOld {
-		m.ranOld = disk
-	}
+	m.leaving = disk
 }
 
 // gone reports whether the node is known not to be on a disk, or to be giving it up.
@@ -260,18 +235,18 @@ func (m *marks) begin(boot cluster.Mark) {
 }
 
 // forgetSoon gives up the running disk from a caller that cannot wait.
-func (h *Host) forgetSoon(reason string, ranOld bool) {
+func (h *Host) forgetSoon(reason string) {
 	m := &h.marks
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if id := m.own.Disk; id != m.leaving {
 		m.leaving = id
-		h.Runtime.Go(func() { h.forget(id, reason, ranOld) })
+		h.Runtime.Go(func() { h.forget(id, reason) })
 	}
 }
 
 // forget sets every replica aside and takes a new identity. Control then adds the node to its groups anew.
-func (h *Host) forget(id uint64, reason string, ranOld bool) {
+func (h *Host) forget(id uint64, reason string) {
 	h.roster.Acquire(1, sched.Forever)
 	defer h.roster.Release(1)
 	if h.Disk() != id {
@@ -280,11 +255,11 @@ func (h *Host) forget(id uint64, reason string, ranOld bool) {
 	if reason != "" {
 		h.Log.Warn("this disk cannot be trusted; the node rejoins with a new identity", "reason", reason)
 	}
-	h.marks.giveUp(h.marks.disk(), ranOld)
+	h.marks.giveUp(h.marks.disk())
 	boot := cluster.Mark{Disk: h.Runtime.Rand() | 1, Boot: 1, Nonce: h.Runtime.Rand()}
-	self := durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}, RanOld: h.RanOld()}
+	self := durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}, Exposure: h.Exposure()}
 	h.setAside(slices.Concat(h.stored, h.Replicas()), quarantine.Doubt{Reason: reason}, durable.Note(durable.SelfKey, self))
 	h.stored = nil
-	h.noteUnasked(nil)
+	h.noteUnasked(nil, 0)
 	h.marks.begin(boot)
 }

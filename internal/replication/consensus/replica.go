@@ -229,7 +229,8 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 			return
 		}
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
-			r.host.forgetSoon("the leader holds an acknowledgment of entries that are not in the log", r.host.Unchecked())
+			r.host.marks.noteExposure(r.host.Disk(), "")
+			r.host.forgetSoon("the leader holds an acknowledgment of entries that are not in the log")
 			r.stopLocked()
 			return
 		}

@@ -89,8 +89,13 @@ func (m Membership) Majority(counts func(id uint64) bool) bool {
 type Identity struct {
 	Name  string // of the node
 	Boots []cluster.Mark
-	// RanOld is as in a cluster.Report.
-	RanOld uint64 `json:",omitempty"`
+	Exposure
+}
+
+// Exposure is as in a cluster.Report.
+type Exposure struct {
+	RanOld   uint64   `json:",omitempty"`
+	OldBoots []uint64 `json:",omitempty"`
 }
 
 // Disk returns the disk's id, or 0 if it has never been booted.

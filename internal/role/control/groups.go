@@ -48,8 +48,9 @@ func (l *leader) recordGroups(d *draft) error {
 			return m.Leaving && leader.ConfRevision >= g.Revision && !slices.Contains(leader.Conf, m.Replica)
 		}
 		waiting := vouch(&g, reports, func(m cluster.Member) bool { return left(m) || !d.view.Intact(m) })
+		noted := l.keepUnchecked(&g, d.view, reports, leader)
 		forgetLeavers(&g, left, waiting)
-		if g.Live != old.Live || !slices.Equal(g.Members, old.Members) {
+		if noted || g.Live != old.Live || !slices.Equal(g.Members, old.Members) {
 			d.setGroup(g)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func (l *leader) chores() error {
-	return errors.Join(l.amend(l.recordNodes), l.amend(l.raiseFormat), l.amend(l.recordUnchecked), l.amend(l.recordGroups), l.amend(l.recordCopies), l.amend(l.recordRetired), l.amend(l.planGroups), l.amend(l.planWitnesses), l.steer(), l.amend(foldSchemes),
+	return errors.Join(l.amend(l.recordNodes), l.amend(l.raiseFormat), l.amend(l.recordGroups), l.amend(l.recordCopies), l.amend(l.recordRetired), l.amend(l.planGroups), l.amend(l.planWitnesses), l.steer(), l.amend(foldSchemes),
 		l.amend(l.recordBucket), l.amend(l.recordLoans), l.amend(l.expireTokens), l.amend(expireEdits), l.amend(editor{l}.failAbandoned))
 }
 

@@ -10,27 +10,36 @@ import (
 // exposed only later. It then never lacks a majority, and nothing shows that both had forgotten a write. The group's record therefore
 // keeps the disks that it was mended from, until their nodes have heard from every observer.
 
-// recordUnchecked keeps those records, and declares a loss where most of a group's disks prove to have been bad at once.
-func (l *leader) recordUnchecked(d *draft) error {
-	if d.view.Format < cluster.FormatUnchecked {
-		return nil
+// keepUnchecked keeps that record, and declares a loss if most of the group's disks prove to have been bad at once. It reports whether
+// it has changed the group, which must still list the members that have left.
+func (l *leader) keepUnchecked(g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report, leader groupLeader) (changed bool) {
+	if view.Format < cluster.FormatUnchecked || g.ID == cluster.ControlGroup {
+		return false
 	}
-	reports := l.fresh(downAfter)
-	for _, g := range d.view.Groups {
-		if g.ID == cluster.ControlGroup {
-			continue
-		}
-		next, lost := unchecked(&g, d.view, reports)
-		if lost {
-			// The write may have been of any time that was hot when the disks were copied, and no copy can show that there was none.
-			l.declare(&g, cluster.KnownLoss{ID: l.rt.Rand() | 1, Until: l.pointsBelow(d.view), Needed: 1})
-		}
-		if lost || next.Margin != g.Unchecked.Margin || !slices.Equal(next.Disks, g.Unchecked.Disks) {
-			g.Unchecked = next
-			d.setGroup(g)
-		}
+	sound := slices.DeleteFunc(slices.Clone(g.Members), func(m cluster.Member) bool { return isBad(m, view, reports[m.Node], leader) })
+	bad := len(g.Members) - len(sound)
+	next, lost := stillUnchecked(g, view, reports, bad > 0)
+	if lost {
+		// The write may have been of any time that was hot when the disks were copied, and no copy can show that there was none.
+		l.declare(g, cluster.KnownLoss{ID: l.rt.Rand() | 1, Until: l.pointsBelow(view), Needed: 1})
 	}
-	return nil
+	if bad > 0 {
+		next = mendingFrom(next, sound, max(1, view.Settings.Replicas/2+1-bad), view, reports)
+	}
+	if len(next.Disks) == 0 {
+		next = cluster.Unchecked{}
+	}
+	changed = lost || next.Margin != g.Unchecked.Margin || !slices.Equal(next.Disks, g.Unchecked.Disks)
+	g.Unchecked = next
+	return changed
+}
+
+// isBad reports whether a member has lost what it had, or has been replaced before anyone could tell.
+func isBad(m cluster.Member, view *cluster.View, report *cluster.Report, leader groupLeader) bool {
+	if !view.Intact(m) {
+		return !keepsSoundCopy(report, m)
+	}
+	return m.Leaving && leader.Leads && !slices.Contains(leader.Conf, m.Replica) && (report == nil || report.Unchecked)
 }
 
 // keepsSoundCopy reports whether a member has set its replica aside with all that it had, as when its history and its leader's have
@@ -39,42 +48,45 @@ func keepsSoundCopy(report *cluster.Report, m cluster.Member) bool {
 	return report != nil && slices.ContainsFunc(report.Aside, func(a cluster.AsideReport) bool { return a.Replica == m.Replica && a.Sound })
 }
 
-// unchecked returns a group's next record, and whether the one before has ended in a loss.
-func unchecked(g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report) (next cluster.Unchecked, lost bool) {
-	bad := 0
-	for _, m := range g.Members {
-		if !view.Intact(m) && !keepsSoundCopy(reports[m.Node], m) {
-			bad++
-		}
-	}
+// stillUnchecked returns what the reports leave of a group's record, and whether they have used up its margin.
+func stillUnchecked(g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report, mending bool) (next cluster.Unchecked, lost bool) {
 	next.Margin = g.Unchecked.Margin
 	for _, d := range g.Unchecked.Disks {
-		switch node, report := view.Node(d.Node), reports[d.Node]; {
-		case node == nil || node.Retired:
-		case report == nil:
-			next.Disks = append(next.Disks, d)
-		case report.RanOld == d.Disk:
-			next.Margin--
-		case report.Disk != d.Disk:
-		case bad == 0 && !report.Unchecked && report.Position.Revision >= g.Revision: // The report is from after the mending.
+		node, report := view.Node(d.Node), reports[d.Node]
+		afterMending := report != nil && !mending && report.Position.Revision >= g.Revision
+		switch {
+		case report != nil && report.RanOld == d.Disk:
+			if d.Boot == 0 || slices.Contains(report.OldBoots, d.Boot) {
+				next.Margin, lost = max(1, next.Margin-1), lost || next.Margin == 1
+			}
+		case node == nil || node.Retired || report != nil && report.Disk != d.Disk: // It may have been old, but that can never be shown.
+			next.Margin = max(1, next.Margin-1)
+		case afterMending && !report.Unchecked:
 		default:
+			if afterMending && d.Boot == 0 {
+				d.Boot = report.Mark.Nonce
+			}
 			next.Disks = append(next.Disks, d)
 		}
 	}
-	lost = len(g.Unchecked.Disks) > 0 && next.Margin <= 0
-	if bad == 0 && len(next.Disks) == 0 {
-		return cluster.Unchecked{}, lost
-	}
-	if margin := max(1, view.Settings.Replicas/2+1-bad); bad > 0 && (next.Margin <= 0 || margin < next.Margin) {
-		next.Margin = margin
-	}
-	for _, m := range g.Members {
-		d, report := cluster.NodeDisk{Node: m.Node, Disk: m.Disk}, reports[m.Node]
-		changed := report != nil && (report.Disk != m.Disk || report.RanOld == m.Disk)
-		if bad > 0 && view.Intact(m) && !changed && !slices.Contains(next.Disks, d) {
-			next.Disks = append(next.Disks, d)
-		}
-	}
-	next.Margin = max(1, next.Margin)
 	return next, lost
+}
+
+// mendingFrom returns a record that has the disks of some members too, whichever of their boots proves old.
+func mendingFrom(u cluster.Unchecked, members []cluster.Member, margin int, view *cluster.View, reports map[string]*cluster.Report) cluster.Unchecked {
+	if len(u.Disks) == 0 || margin < u.Margin {
+		u.Margin = margin
+	}
+	for _, m := range members {
+		report := reports[m.Node]
+		if !view.Intact(m) || view.Node(m.Node).Retired || report != nil && (report.Disk != m.Disk || report.RanOld == m.Disk) {
+			continue
+		}
+		if i := slices.IndexFunc(u.Disks, func(d cluster.NodeDisk) bool { return d.Disk == m.Disk }); i >= 0 {
+			u.Disks[i].Boot = 0
+		} else {
+			u.Disks = append(u.Disks, cluster.NodeDisk{Node: m.Node, Disk: m.Disk})
+		}
+	}
+	return u
 }

@@ -123,7 +123,9 @@ func (s *Store) machine(group timeline.GroupID) *machine {
 func (s *Store) Describe(report *cluster.Report) {
 	report.PointsApplied, report.Pledge = s.host.Tally(), s.pledges.Pledge()
 	report.Pledge.Fences, report.NotedScheme = nil, timeline.Version(s.schemeNote.found.Load())
-	report.Unchecked, report.RanOld = s.host.Unchecked(), s.host.RanOld()
+	report.Unchecked = s.host.Unchecked()
+	exposure := s.host.Exposure()
+	report.RanOld, report.OldBoots = exposure.RanOld, exposure.OldBoots
 	report.Problems = append(report.Problems, s.overdueWork()...)
 	s.describeBudget(report)
 	s.describeReach(report)

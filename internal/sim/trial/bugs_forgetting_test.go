@@ -14,8 +14,11 @@ var forgettingBugs = []bug{
 	{"doubt only hot time while the bucket is away", directed(trialFolder, "TestAForgottenImportIsDoubtedWhileNeitherTheBucketNorTheThirdDiskAnswers"), []edit{
 		{"role/store/doubts.go", "unverified.From = 0", "_ = unverified"},
 	}},
-	{"a manifest's tables do not count", directed(trialFolder, "TestForgottenTablesComeBackFromTheBucketAlone"), []edit{
+	{"a manifest's tables do not count", directed(trialFolder, "TestForgottenTablesThatOnlyTheBucketShowsAwaitAnOperator"), []edit{
 		{"storage/cold/forgotten.go", "if !lacks || h.resumable", "if !lacks || true || h.resumable"},
+	}},
+	{"a manifest's tables are taken unasked", directed(trialFolder, "TestForgottenTablesThatOnlyTheBucketShowsAwaitAnOperator"), []edit{
+		{"role/control/suspected_tables.go", "if news.Manifest == nil {", "if true {"},
 	}},
 	{"take no table back", directed(trialFolder, "TestForgottenTablesComeBackWithTheThirdDisk"), []edit{
 		{"storage/cold/lost_tables.go", "return last, newest != nil", "return last, false"},
@@ -24,10 +27,19 @@ var forgettingBugs = []bug{
 		{"role/control/unchecked.go", "report.RanOld == d.Disk", "false"},
 	}},
 	{"a restart hides that an old disk has run", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneReachesControlMuchLater"), []edit{
-		{"replication/consensus/marks.go", "ran || slices.Contains(unasked, name)", "len(unasked) < 0"},
+		{"replication/consensus/marks.go", "n.Read(unaskedKey, &m.unasked)", "_ = n"},
 	}},
 	{"a disk stays unchecked for good", directed(trialFolder, "TestAnOldDiskAfterAnotherWasMendedShowsNoLoss"), []edit{
-		{"role/control/unchecked.go", "!report.Unchecked &&", "false &&"},
+		{"role/control/unchecked.go", "case afterMending && !report.Unchecked:", "case false:"},
+	}},
+	{"a disk that goes back after a mending counts", directed(trialFolder, "TestAnOldDiskAfterAnotherWasMendedShowsNoLoss"), []edit{
+		{"role/control/unchecked.go", "d.Boot = report.Mark.Nonce", "_ = d"},
+	}},
+	{"a member that is replaced unseen was sound", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneIsReplacedBeforeTheOtherIsExposed"), []edit{
+		{"role/control/unchecked.go", "(report == nil || report.Unchecked)", "false"},
+	}},
+	{"a crash undoes an exposure", directed(trialFolder, "TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain"), []edit{
+		{"replication/consensus/observers.go", "!h.marks.remembers(seen.Before)", "h.Disk() != 0 && seen.Nonce == h.Mark().Nonce"},
 	}},
 	{"shelve no volume of an old view", directed(trialFolder, "TestFoldedSchemesComeBackFromTheViewOnAnOldDisk"), []edit{
 		{"role/control/machine.go", "m.shelveUpTo(view.Timeline, next.Timeline.Past())", "m.shelveUpTo(view.Timeline, map[bool]*cluster.View{true: next, false: view}[next.Incarnation == view.Incarnation].Timeline.Past())"},

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -157,14 +158,48 @@ func exposeOneByOne(test *testing.T, meanwhile func(_ *trial, second *host)) {
 	})
 }
 
+// Only control's leader has seen the disks get further, and it is away. The first is never exposed, since it is lost.
+func TestTwoOldDisksShowALossThoughOneIsReplacedBeforeTheOtherIsExposed(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores, observer := t.with(cluster.Store), t.leading(cluster.ControlGroup)
+		mend := t.putTwoDisksBackUnseen()
+		t.takeDown(observer, true)
+		mend()
+		t.Sleep(4 * witnessTime)
+		t.lose(stores[0])
+		t.addHost("", cluster.Store)
+		t.Sleep(2 * witnessTime)
+		router := t.with(cluster.Router)[0]
+		t.insist(router, "retiring the first", func() error { return router.node.Agent.Retire(stores[0].Name) })
+		if t.Sleep(10 * witnessTime); t.routersView().HoldsReplica(stores[0].Name) || t.declaresLoss() {
+			t.Fail(errors.New("the first was not replaced unseen"))
+		}
+		observer.keptDown--
+		if t.Sleep(6 * witnessTime); !t.declaresLoss() {
+			test.Error("no loss is declared")
+		}
+	})
+}
+
 // The second disk goes back only once the first is mended. It too is exposed only after it has run.
 func TestAnOldDiskAfterAnotherWasMendedShowsNoLoss(test *testing.T) {
+	test.Run("all observers answer", func(test *testing.T) { goBackAfterAMending(test, false) })
+	test.Run("a member of control is away", func(test *testing.T) { goBackAfterAMending(test, true) })
+}
+
+func goBackAfterAMending(test *testing.T, oneAway bool) {
 	play(test, controlApart(3), func(t *trial) {
 		stores := t.with(cluster.Store)
+		if oneAway {
+			t.takeDown(t.where(func(h *host) bool { return h.Has(cluster.Control) && h != t.leading(cluster.ControlGroup) })[0], true)
+			t.restart(stores[:1], time.Second)
+			t.Sleep(2 * witnessTime)
+		}
 		t.alter(stores[1], (*sim.Disk).Wipe)
-		t.Sleep(2 * witnessTime)
-		t.await("mending the first", recoveryLimit, t.whole)
-		t.Sleep(2 * witnessTime)
+		t.Sleep(10 * witnessTime)
+		if g := t.groupOf(t.meters[0]); len(g.Members) != 3 || len(g.Unchecked.Disks) > 0 != oneAway {
+			test.Errorf("the group is %+v", g)
+		}
 		old, disk, image := stores[0], stores[0].node.Host.Disk(), stores[0].machine.Disk.Copy()
 		mend := t.sever(stores[:1], stores[1:])
 		old.process.Kill()
@@ -174,9 +209,33 @@ func TestAnOldDiskAfterAnotherWasMendedShowsNoLoss(test *testing.T) {
 		mend()
 		t.Sleep(2 * witnessTime)
 		mendControl()
-		if t.Sleep(6 * witnessTime); old.node.Host.RanOld() != disk {
+		if t.Sleep(6 * witnessTime); old.node.Host.Exposure().RanOld != disk {
 			test.Error("the old disk was not exposed late")
 		}
 		t.check("every node", t.noLossDeclared())
+	})
+}
+
+// Control has the mark of the disk's last boot by then, which the disk does remember.
+func TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain(test *testing.T) {
+	play(test, slices.Concat(nodes(1, cluster.Control), nodes(3, cluster.Store), nodes(1, cluster.Router)), func(t *trial) {
+		stores := t.with(cluster.Store)
+		old, disk, image := stores[0], stores[0].node.Host.Disk(), stores[0].machine.Disk.Copy()
+		mend := t.sever(stores[:1], stores[1:])
+		old.process.Kill()
+		t.Sleep(2 * witnessTime)
+		mendControl := t.isolate(t.with(cluster.Control))
+		t.alter(old, func(d *sim.Disk) { d.Restore(image) })
+		mend()
+		t.Sleep(2 * witnessTime)
+		image = old.machine.Disk.Copy() // as a crash leaves it before the new identity is stored
+		mendControl()
+		if t.Sleep(2 * witnessTime); old.node.Host.Disk() == disk {
+			test.Error("the old disk has kept its identity")
+		}
+		t.alter(old, func(d *sim.Disk) { d.Restore(image) })
+		if t.Sleep(4 * witnessTime); old.node.Host.Disk() == disk {
+			test.Error("the old disk has its identity back")
+		}
 	})
 }
