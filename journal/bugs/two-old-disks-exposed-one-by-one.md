@@ -26,6 +26,6 @@ A node reports a disk that had run before it was exposed. It keeps on disk who h
 | Let the node judge by its own view | That view went back with the disk, so an earlier mending looks like a new one |
 | Declare a loss whenever a listed disk changes | Replacing disks one after another would give false losses |
 
-**Test.** `TestTwoOldDisksShowALossThoughOneReachesControlMuchLater`, also with restarts of the store and of control, and `TestAnOldDiskAfterAnotherWasMendedShowsNoLoss`, with planted bugs. `marks_test.go` has the later cases too.
+**Test.** `TestTwoOldDisksShowALossThoughOneReachesControlMuchLater`, also with restarts of the store and of control, and `TestAnOldDiskAfterAnotherWasMendedShowsNoLoss`, with planted bugs. `marks_test.go` and `exposure_test.go` have the later cases too.
 
 **Cost.** Version 6 of the report, and a few more revisions of a group's record for each bad disk. Repair no longer waits 3 s. The loss covers all earlier time, since nothing dates the old disks. Before cluster format 6 there is neither timer nor record.

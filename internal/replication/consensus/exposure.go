@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
@@ -41,20 +42,29 @@ func (h *Host) noteUnasked(names []string, boot uint64) {
 	}
 }
 
-// noteExposure records that an observer has exposed a disk, or for "" that its log has.
+// noteExposure records that an observer has exposed a disk. For "" it is a leader, which speaks only of the present boot.
 func (m *marks) noteExposure(disk uint64, observer string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	since, unasked := m.unasked[observer]
+	if observer == "" {
+		since, unasked = m.own.Boot, len(m.unasked) > 0
+	}
 	var old []uint64
 	for _, boot := range append(slices.Clip(m.earlier), m.own) {
-		for name, since := range m.unasked {
-			if boot.Disk == disk && boot.Boot >= since && (observer == "" || observer == name) {
-				old = append(old, boot.Nonce)
-				break
-			}
+		if unasked && boot.Disk == disk && boot.Boot >= since {
+			old = append(old, boot.Nonce)
 		}
 	}
 	if len(old) > 0 && (m.exposure.RanOld != disk || len(old) > len(m.exposure.OldBoots)) {
 		m.exposure = durable.Exposure{RanOld: disk, OldBoots: old}
 	}
+}
+
+// furthest returns the mark in an answer of control by which to judge the disk. The later one may be of a boot that ran unexposed.
+func (m *marks) furthest(seen markAnswer) cluster.Mark {
+	if !m.remembers(seen.Before) {
+		return seen.Before
+	}
+	return seen.Mark
 }

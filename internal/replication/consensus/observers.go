@@ -80,8 +80,8 @@ func (h *Host) askMark(o observer, id uint64) cluster.Mark {
 		seen, err := h.askObserver(to, h.isPeer(o.name), id, first)
 		first = false
 		// A fellow member's own log shows what this disk lacks, and salvage then mends that with no rebuilding.
-		if err == nil && !h.isPeer(o.name) && !h.marks.remembers(seen.Before) {
-			return seen.Before
+		if err == nil && !h.isPeer(o.name) {
+			return h.marks.furthest(seen)
 		}
 		if err == nil {
 			return seen.Mark

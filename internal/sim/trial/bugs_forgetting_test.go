@@ -38,8 +38,8 @@ var forgettingBugs = []bug{
 	{"a member that is replaced unseen was sound", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneIsReplacedBeforeTheOtherIsExposed"), []edit{
 		{"role/control/unchecked.go", "(report == nil || report.Unchecked)", "false"},
 	}},
-	{"a crash undoes an exposure", directed(trialFolder, "TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain"), []edit{
-		{"replication/consensus/observers.go", "!h.marks.remembers(seen.Before)", "h.Disk() != 0 && seen.Nonce == h.Mark().Nonce"},
+	{"a crash undoes an exposure", directed("replication/consensus", "TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain"), []edit{
+		{"replication/consensus/exposure.go", "if !m.remembers(seen.Before) {", "if seen.Nonce == m.own.Nonce {"},
 	}},
 	{"shelve no volume of an old view", directed(trialFolder, "TestFoldedSchemesComeBackFromTheViewOnAnOldDisk"), []edit{
 		{"role/control/machine.go", "m.shelveUpTo(view.Timeline, next.Timeline.Past())", "m.shelveUpTo(view.Timeline, map[bool]*cluster.View{true: next, false: view}[next.Incarnation == view.Incarnation].Timeline.Past())"},

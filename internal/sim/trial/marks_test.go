@@ -215,27 +215,3 @@ func goBackAfterAMending(test *testing.T, oneAway bool) {
 		t.check("every node", t.noLossDeclared())
 	})
 }
-
-// Control has the mark of the disk's last boot by then, which the disk does remember.
-func TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain(test *testing.T) {
-	play(test, slices.Concat(nodes(1, cluster.Control), nodes(3, cluster.Store), nodes(1, cluster.Router)), func(t *trial) {
-		stores := t.with(cluster.Store)
-		old, disk, image := stores[0], stores[0].node.Host.Disk(), stores[0].machine.Disk.Copy()
-		mend := t.sever(stores[:1], stores[1:])
-		old.process.Kill()
-		t.Sleep(2 * witnessTime)
-		mendControl := t.isolate(t.with(cluster.Control))
-		t.alter(old, func(d *sim.Disk) { d.Restore(image) })
-		mend()
-		t.Sleep(2 * witnessTime)
-		image = old.machine.Disk.Copy() // as a crash leaves it before the new identity is stored
-		mendControl()
-		if t.Sleep(2 * witnessTime); old.node.Host.Disk() == disk {
-			test.Error("the old disk has kept its identity")
-		}
-		t.alter(old, func(d *sim.Disk) { d.Restore(image) })
-		if t.Sleep(4 * witnessTime); old.node.Host.Disk() == disk {
-			test.Error("the old disk has its identity back")
-		}
-	})
-}
