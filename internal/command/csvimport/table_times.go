@@ -94,7 +94,8 @@ func (t *rowTimes) differs(cell, text string, own stamp, column int) bool {
 	}
 	reader := timeReader{zone: r.times.zone, order: r.times.order, orderStated: r.times.orderStated} // It must teach the file's reader nothing.
 	other, err := reader.parse(cell)
-	return err != nil || !other.at.Equal(own.at) && !(other.bareDate && (column == r.header.date || t.chosen))
+	isOnlyADate := other.bareDate && (column == r.header.date || t.chosen)
+	return err != nil || !other.at.Equal(own.at) && !isOnlyADate
 }
 
 func (t *rowTimes) errClock(cells []string, column int) error {
