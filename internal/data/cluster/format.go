@@ -86,6 +86,12 @@ const FormatOwnEnergy Format = 6
 // FormatSuspectedTables has the Manifest of TablesNews.
 const FormatSuspectedTables Format = 6
 
+// FormatNamedRules has writes that name the rules for tags and measurements by which their lines were read.
+const FormatNamedRules Format = 6
+
+// FormatErasedBelow has, in the record of edits, the end of the time of the deletes that it has dropped.
+const FormatErasedBelow Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

@@ -8,12 +8,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
-// FormatNamedRules has writes that name the rules for tags and measurements by which their lines were read.
-const FormatNamedRules Format = 6
-
-// FormatErasedBelow has, in the record of edits, the end of the time of the deletes that it has dropped.
-const FormatErasedBelow Format = 6
-
 // ReadsAlike reports whether the next rules store each line that these take, and in the same fields.
 func (s *Series) ReadsAlike(next *Series) bool {
 	keeps := func(old, next Names) bool {
