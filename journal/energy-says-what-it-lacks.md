@@ -39,3 +39,8 @@ A range within the last hour, as in a heatwave, makes no listing.
 
 A new verdict would have needed a new cluster format. A link's `Guessed` says as much, once each guessed reading is one step: a single guessed step has a guessed reading, and several have real ends.
 Marking 96 readings around every guessed step was weighed and dropped. It would mark three hours of a sound exchange that one bucket cannot split into import and export.
+
+## What the listing broke
+
+A tester found that one meter's bill then waited 3 s beside large reports, and warned. The listing took its memory where those wait to grow. The small reads that serve a report now begin in the small queries' share if that has room, and 134 bills took under 0.1 s each, where 10 had taken up to 2.8 s.
+A bill of listed meters also waited for a hung cold store, for labels that it does not need. It no longer reads them. A hot bill by prefix still waits 3 s and warns, if the stores have not cached them.

@@ -69,7 +69,7 @@ func (x *absence) listLastRows() (whole bool) {
 	if q.From, q.To = x.lookBack(), a.sel.To; x.byID {
 		q.From = a.sel.From
 	}
-	if tables := instantOf(a.ctx).tables.Load(); tables != nil && (s.byMeter || s.labels.Object != "") {
+	if tables := instantOf(a.ctx).tables.Load(); tables != nil && (s.byMeter && !x.byID || s.labels.Object != "") {
 		listing.labels, listing.unheard = tables.Version, true
 	}
 	last, err := a.reader.open(a.inner(), q, program{op: opNewest, survey: listing})

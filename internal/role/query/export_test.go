@@ -48,3 +48,10 @@ func ListCall(id uint64, meters int) []byte {
 
 // PageWithMoreNotices is one that says that notices remain.
 var PageWithMoreNotices = (&page{flags: flagNotices}).encode()
+
+// TakeGrowth leaves a router none of the memory by which answers grow, as large ones may.
+func (r *Reader) TakeGrowth() {
+	for _, budget := range []*admit.Budget{r.shares.growth.Budget, r.shares.whole} {
+		budget.Charge(admit.Nobody, budget.Ceiling())
+	}
+}

@@ -80,6 +80,10 @@ func (a *Answer) shareFor(size size) *share {
 	return &a.reader.shares.hot[size]
 }
 
+func (s *shares) isSmall(in *share) bool {
+	return in == &s.hot[small] || in == &s.hot[listing] || in == &s.cold[small] || in == &s.cold[listing]
+}
+
 // runBytes is the most that a decoded run takes.
 func (a *Answer) runBytes() int { return runRows(len(a.Fields)) * 8 * (2 + 4*len(a.Fields)) }
 
@@ -135,7 +139,10 @@ func (a *Answer) beginIn(from *share, bytes int, waits bool) error {
 	bytes = min(bytes, int(from.Ceiling())) // The rest counts as growth.
 	switch {
 	case h.isInner:
-		return nil
+		// The reads around a small report of energy are small too, and must not wait for the growth of large ones.
+		if !a.calls.dispensable || !a.reader.shares.isSmall(from) || !from.Take(owner, int64(bytes), 0) {
+			return nil
+		}
 	case !a.queues():
 		from.Charge(owner, int64(bytes))
 	default:
@@ -149,7 +156,9 @@ func (a *Answer) beginIn(from *share, bytes int, waits bool) error {
 		h.from.Give(owner, int64(h.start))
 	}
 	h.from = from
-	h.set(bytes, h.needed)
+	if h.set(bytes, h.needed); h.isInner {
+		return nil
+	}
 	h.purse.mu.Lock()
 	defer h.purse.mu.Unlock()
 	h.purse.from = from
