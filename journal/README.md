@@ -22,6 +22,11 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 |---|---|
 | [backlog-and-the-disk](backlog-and-the-disk.md) | A backlog that did not give way on the disk |
 | [backlog-at-full-size](backlog-at-full-size.md) | What limits a backlog of 4 million meters, and a cheaper comparison |
+| [recovering-imports](recovering-imports.md) | How are forgotten imports, labels and exchanges found, and how do they come back? |
+| [the-cold-store-as-everyones-witness](the-cold-store-as-everyones-witness.md) | How does a group of any size outlive a power cut? |
+| [an-answer-has-one-moment](an-answer-has-one-moment.md) | How does one answer keep to one view and one version of the labels? |
+| [energy-says-what-it-lacks](energy-says-what-it-lacks.md) | How does a bill show its gaps and its guesses? |
+| [memory-before-reading](memory-before-reading.md) | How does every reader keep within a router's memory? |
 | [in-sync](in-sync.md) | How is one old disk made harmless, and when must a group wait? |
 | [a-live-majority](a-live-majority.md) | How does a live majority go on after a power cut? |
 | [pledges-on-proof](pledges-on-proof.md) | How do pledges, and control's start, do without timers? |

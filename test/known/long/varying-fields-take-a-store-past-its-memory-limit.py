@@ -6,6 +6,7 @@ for one range, and then again in another order. Each has 3 fields, chosen at ran
 A modest sender writes 100 live points five times a second.
 """
 import random
+import concurrent.futures
 from _limits import *
 
 LIMIT_MIB, NAMES = 1024, ["voltage", *(f"f{i}" for i in range(63))]
