@@ -60,7 +60,7 @@ func (l *leader) findsGrowth() bool {
 	grown, due := watch.grown, l.rt.Elapsed() >= watch.growthDue
 	l.mu.Unlock()
 	if due {
-		if entries, _, err := l.readRecord(view, false); err == nil {
+		if entries, _, err := l.readRecord(view, false, false); err == nil {
 			grown = slices.ContainsFunc(lackedOf(view, entries, false), func(o cluster.Order) bool { return o.Grown })
 		}
 		l.mu.Lock()

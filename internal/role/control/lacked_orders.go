@@ -24,9 +24,10 @@ type evidence struct {
 	lacked []cluster.Order
 }
 
-// findLacked reads the record. A recovery reads the manifests too, if the record had not begun to cover all orders.
-func (s *Service) findLacked(view *cluster.View, recovers bool) (found evidence, err error) {
-	if found.entries, found.reached, err = s.readRecord(view, recovers); err != nil {
+// findLacked reads the record. A recovery reads the manifests too, if the record had not begun to cover all orders. Unless
+// takes is set, none may be carried out.
+func (s *Service) findLacked(view *cluster.View, recovers, takes bool) (found evidence, err error) {
+	if found.entries, found.reached, err = s.readRecord(view, recovers, takes); err != nil {
 		return found, err
 	}
 	if recovers && !view.Record.Covers {
@@ -243,7 +244,7 @@ func (l *leader) reviewOrders(ticket cluster.Ticket, req cluster.RecoverRequest)
 		view := l.view()
 		var found evidence
 		if view.Record.Foreign {
-			if found, err = l.findLacked(view, view.Record.Unread); err != nil {
+			if found, err = l.findLacked(view, view.Record.Unread, len(req.Take) > 0); err != nil {
 				return err
 			}
 		}
@@ -272,11 +273,12 @@ type recordReview struct {
 
 // reviewRecord reads the record for a recovery of control, through the stores that are not missing. If the request recovers, it
 // must name each order, in a choice that can be carried out. The recovery does not need the bucket, since live points may be waiting for it.
-func (s *Service) reviewRecord(view *cluster.View, missing []string, req *cluster.RecoverRequest, recovers bool) (r recordReview, err error) {
+// Only a final review may be sealed.
+func (s *Service) reviewRecord(view *cluster.View, missing []string, req *cluster.RecoverRequest, recovers, final bool) (r recordReview, err error) {
 	if req == nil || !view.HasMarkedBucket() {
 		return r, nil
 	}
-	if r.evidence, err = s.findLacked(asAnswering(view, missing), true); err != nil {
+	if r.evidence, err = s.findLacked(asAnswering(view, missing), true, final && len(req.Take) > 0); err != nil {
 		if len(req.Take)+len(req.Drop) > 0 {
 			return r, withOutcome("no order was taken or dropped, and nothing was recovered", err)
 		}

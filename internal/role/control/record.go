@@ -260,7 +260,7 @@ func (l *leader) flushForAll() error {
 // look compares the record with the view. Entries that need no choice are sealed at once.
 func (l *leader) look() error {
 	view := l.view()
-	found, err := l.findLacked(view, view.Record.Unread)
+	found, err := l.findLacked(view, view.Record.Unread, false)
 	if err != nil {
 		return err
 	}

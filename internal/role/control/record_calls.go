@@ -18,13 +18,19 @@ func (s *Service) recordRequest(view *cluster.View) cluster.RecordRequest {
 	return cluster.RecordRequest{URL: view.Settings.ColdURL, Cluster: view.Cluster, Nonce: view.BucketNonce, Site: s.agent.Site(), After: view.Record.Last}
 }
 
+// storesToAsk returns those that are up, or all if none is.
+func storesToAsk(view *cluster.View) []cluster.Node {
+	stores := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return !n.Has(cluster.Store) || n.Retired })
+	if up := slices.DeleteFunc(slices.Clone(stores), func(n cluster.Node) bool { return n.Down }); len(up) > 0 {
+		return up
+	}
+	return stores
+}
+
 // askStores returns the first answer to a request about the record. A store may be dead or cut off from the bucket, so the next is
 // asked as soon as one fails or is slow. It begins with the one that answered last.
 func (s *Service) askStores(view *cluster.View, req cluster.RecordRequest) (cluster.RecordPage, error) {
-	stores := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return !n.Has(cluster.Store) || n.Retired })
-	if up := slices.DeleteFunc(slices.Clone(stores), func(n cluster.Node) bool { return n.Down }); len(up) > 0 {
-		stores = up
-	}
+	stores := storesToAsk(view)
 	var page atomic.Pointer[cluster.RecordPage]
 	var failure atomic.Pointer[error]
 	var running atomic.Int64
@@ -79,8 +85,9 @@ func (s *Service) putEntryBy(req cluster.RecordRequest, view *cluster.View, o cl
 
 // readRecord returns the entries after the view's last slot, in order, and reports whether that slot is filled. A recovery also reads
 // the records of the site that the view comes from, and of the homes to which the cluster has moved since. Anyone else may be a copy,
-// to which its original's orders are nothing.
-func (s *Service) readRecord(view *cluster.View, recovers bool) (entries []cluster.Order, reached bool, _ error) {
+// to which its original's orders are nothing. No entry may be carried out unless takes is set.
+func (s *Service) readRecord(view *cluster.View, recovers, takes bool) (entries []cluster.Order, reached bool, _ error) {
+	fit := s.fitterFor(view, takes)
 	var places []cluster.RecordRequest
 	add := func(place cluster.RecordRequest, sites ...uint64) {
 		for _, place.Site = range sites {
@@ -95,7 +102,7 @@ func (s *Service) readRecord(view *cluster.View, recovers bool) (entries []clust
 	}
 	for i := 0; i < len(places); i++ {
 		place := places[i]
-		found, err := s.readPlace(view, place, recovers)
+		found, err := s.readPlace(view, place, recovers, fit)
 		if err != nil && place.URL == view.Settings.ColdURL { // A move may be a drill's, to a bucket that is gone.
 			return nil, false, err
 		}
@@ -117,15 +124,20 @@ func (s *Service) readRecord(view *cluster.View, recovers bool) (entries []clust
 }
 
 // readPlace joins the pages of one site's record in one bucket, up to any that fails. It adds the bucket's homes if they are wanted.
-func (s *Service) readPlace(view *cluster.View, req cluster.RecordRequest, wantsHomes bool) (all cluster.RecordPage, err error) {
-	for page := (cluster.RecordPage{More: true}); page.More && err == nil; {
-		page, err = s.askStores(view, req)
+func (s *Service) readPlace(view *cluster.View, req cluster.RecordRequest, wantsHomes bool, fit func([]cluster.Order) error) (all cluster.RecordPage, err error) {
+	for page := (cluster.RecordPage{More: true}); page.More; {
+		if page, err = s.askStores(view, req); err == nil {
+			err = fit(page.Entries)
+		}
+		if err != nil {
+			return all, err
+		}
 		all.Entries, all.Reached = append(all.Entries, page.Entries...), all.Reached || page.Reached
 		if len(page.Entries) > 0 {
 			req.After = page.Entries[len(page.Entries)-1].Slot
 		}
 	}
-	if req.Homes = wantsHomes; wantsHomes && err == nil {
+	if req.Homes = wantsHomes; wantsHomes {
 		var page cluster.RecordPage
 		page, err = s.askStores(view, req)
 		all.Homes = page.Homes

@@ -21,6 +21,20 @@ const (
 	offerWait = 3 * time.Second
 )
 
+// A recovered is the answer to the call that has rebuilt control. A long record of orders can make that outlast its first attempt.
+type recovered struct {
+	call uint64
+	plan cluster.Recovery
+}
+
+// answerOf returns that answer, if the ticket is of the same call.
+func (s *Service) answerOf(ticket cluster.Ticket) (_ cluster.Recovery, found bool) {
+	if last := s.recovered.Load(); last != nil && ticket.Call != 0 && last.call == ticket.Call {
+		return last.plan, true
+	}
+	return cluster.Recovery{}, false
+}
+
 // recoverControl describes a recovery of control, and makes it if asked to. It refuses while the other nodes show that
 // this member is merely cut off from the rest.
 func (s *Service) recoverControl(ticket cluster.Ticket, req cluster.RecoverRequest) (cluster.GroupRecovery, []cluster.LackedOrder, error) {
@@ -57,7 +71,7 @@ func (s *Service) recoverControl(ticket cluster.Ticket, req cluster.RecoverReque
 			}
 		}
 		// No store is dismissed for a request that has yet to take or drop some order.
-		if _, err := s.reviewRecord(s.agent.View(), missing, &req, true); err != nil {
+		if _, err := s.reviewRecord(s.agent.View(), missing, &req, true, false); err != nil {
 			return false, err
 		}
 		err := s.dismissMissing(missing, req.Stopped)
@@ -134,7 +148,7 @@ func (s *Service) restartControl(req *cluster.RecoverRequest, decide func(missin
 		return loss, nil, err
 	}
 	view := s.agent.View()
-	review, err := s.reviewRecord(view, missing, req, loss.Recovered)
+	review, err := s.reviewRecord(view, missing, req, loss.Recovered, loss.Recovered)
 	if err != nil {
 		return cluster.GroupRecovery{}, nil, err
 	}

@@ -44,6 +44,7 @@ type Service struct {
 	askedHalted atomic.Int64
 	// recoveries counts the operators' recoveries that are under way here.
 	recoveries atomic.Int32
+	recovered  atomic.Pointer[recovered]
 }
 
 // New returns the service. It answers requests from Start on.

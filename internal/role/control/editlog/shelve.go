@@ -1,6 +1,7 @@
 package editlog
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -40,12 +41,53 @@ func Shelve(view *cluster.View, volume shelf.Volume) (changes cluster.Edits) {
 	name := volume.Name()
 	for _, list := range volume {
 		if edit := view.Edits.Find(list.Edit); edit != nil && slices.Equal(edit.Meters, list.Meters) {
-			shelved := *edit
-			shelved.Meters, shelved.Shelved = nil, &cluster.Shelved{Volume: name, Meters: len(list.Meters), Digest: digestOf(list.Meters)}
-			changes.Records = append(changes.Records, shelved)
+			changes.Records = append(changes.Records, shelvedIn(name, *edit))
 		}
 	}
 	return changes
+}
+
+func shelvedIn(volume cluster.VolumeName, edit cluster.Edit) cluster.Edit {
+	edit.Meters, edit.Shelved = nil, &cluster.Shelved{Volume: volume, Meters: len(edit.Meters), Digest: digestOf(edit.Meters)}
+	return edit
+}
+
+// Room is how many more bytes of meters a view may take. A lost history's deletes may have any number, since it shelved them as it went.
+type Room int
+
+// RoomIn returns that of a view.
+func RoomIn(view *cluster.View) Room {
+	if view.Format < cluster.FormatShelf {
+		return math.MaxInt
+	}
+	room := MaxDeleteBytes
+	for edit := range view.Edits.Deletes(0) {
+		_, meters := bytesOf(edit)
+		room -= meters
+	}
+	return Room(room)
+}
+
+// Fit gives room to the deletes among some entries of one record. It shelves those that get none, and returns their volume.
+func (r *Room) Fit(entries []cluster.Order) (volume shelf.Volume) {
+	var excess []*cluster.Edit
+	for _, o := range entries {
+		if o.Edit == nil {
+			continue
+		}
+		// A void order may have the number of the next, and a volume's numbers must rise.
+		rises := len(volume) == 0 || o.Edit.Number > volume[len(volume)-1].Edit
+		if _, meters := bytesOf(o.Edit); meters <= max(int(*r), shelvedBytes) || !rises {
+			*r -= Room(meters)
+		} else {
+			volume, excess = append(volume, shelf.List{Edit: o.Edit.Number, Meters: o.Edit.Meters}), append(excess, o.Edit)
+		}
+	}
+	name := volume.Name()
+	for _, edit := range excess {
+		*edit = shelvedIn(name, *edit)
+	}
+	return volume
 }
 
 func digestOf(meters []string) uint64 { return xxhash.Sum64String(strings.Join(meters, "\xff")) }
