@@ -37,20 +37,7 @@ func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRe
 		return plan, rpc.Errorf(rpc.NotFound, "the cluster has no node named %.140q, so nothing was recovered", req.Without[i])
 	}
 	if _, err := s.agent.Fresh(electionPatience); err != nil {
-		loss, orders, err := s.recoverControl(ticket, req)
-		if earlier, found := s.answerOf(ticket); found { // This attempt has waited behind that one.
-			return earlier, nil
-		}
-		if err == nil && req.AcceptLoss && !loss.Recovered {
-			err = rpc.Errorf(rpc.Conflict, "control has no majority, so no loss was accepted; see `wattshed recover --dry-run`")
-		}
-		if err == nil && slices.ContainsFunc(req.Groups, func(id timeline.GroupID) bool { return id != cluster.ControlGroup }) {
-			err = errControlFirst(loss.Recovered)
-		}
-		if plan = (cluster.Recovery{Losses: []cluster.GroupRecovery{loss}, Orders: orders}); err == nil && loss.Recovered {
-			s.recovered.Store(&recovered{ticket.Call, plan})
-		}
-		return plan, err
+		return s.serveRecoverControl(ticket, req)
 	}
 	l, err := s.leading()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -33,6 +34,24 @@ func (s *Service) answerOf(ticket cluster.Ticket) (_ cluster.Recovery, found boo
 		return last.plan, true
 	}
 	return cluster.Recovery{}, false
+}
+
+// serveRecoverControl answers a request to recover while control has no leader.
+func (s *Service) serveRecoverControl(ticket cluster.Ticket, req cluster.RecoverRequest) (plan cluster.Recovery, _ error) {
+	loss, orders, err := s.recoverControl(ticket, req)
+	if earlier, found := s.answerOf(ticket); found { // This attempt has waited behind that one.
+		return earlier, nil
+	}
+	if err == nil && req.AcceptLoss && !loss.Recovered {
+		err = rpc.Errorf(rpc.Conflict, "control has no majority, so no loss was accepted; see `wattshed recover --dry-run`")
+	}
+	if err == nil && slices.ContainsFunc(req.Groups, func(id timeline.GroupID) bool { return id != cluster.ControlGroup }) {
+		err = errControlFirst(loss.Recovered)
+	}
+	if plan = (cluster.Recovery{Losses: []cluster.GroupRecovery{loss}, Orders: orders}); err == nil && loss.Recovered {
+		s.recovered.Store(&recovered{ticket.Call, plan})
+	}
+	return plan, err
 }
 
 // recoverControl describes a recovery of control, and makes it if asked to. It refuses while the other nodes show that
