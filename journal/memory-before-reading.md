@@ -24,3 +24,4 @@ PromQL of up to a sixteenth of a query's memory has a share of its own, in which
 Each shape that was answered alone was answered 24 times, and a small query beside them took at most 0.2 s.
 
 **What remains.** The request that has a whole query's memory may pass it, since each of its parts has its own limit. That is charged, so others wait for it. A page may pass its size by 128 KiB uncounted.
+PromQL counts as getting on while its result is sent, so those behind a stalled client wait until that is cut off. The peaks were measured under `GOMEMLIMIT`, and not under a limit that kills.

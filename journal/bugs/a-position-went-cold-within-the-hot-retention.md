@@ -14,6 +14,8 @@ Two tests require it to be cold sooner, and at least ten more failed, which seem
 **Second fix.** With a late window of a minute or more, the lag has no such bounds, and the metric of tiering lag leaves it out. Lifting them for shorter windows was tried again: the script held, but at least
 seven tests failed, among them fault tests that time their faults by it. So the bug remains there: `test/known/feed-consumer-away-under-the-hot-retention-gets-410.py` is expected to fail.
 
+**Not tried.** The lag could begin with a cluster's first answer of the feed, so that tests which never follow it keep their timing. A read would then have to change the settings through control, for a late window that only demos have.
+
 **Test.** `TestTheNewestPositionOfTheFeedStaysHotForTheHotRetention`.
 
 **Cost.** Data goes cold and expires 30 s later on the defaults. A long late window keeps data hot for as much longer.

@@ -22,7 +22,8 @@ func (r *Reader) Afford(ctx context.Context, work func(context.Context) error) e
 		if err == nil || refused == 0 {
 			return err
 		}
-		ahead = min(growth*refused, r.shares.perQuery)
+		// Its parts together may need more than a query's memory. It must then not begin again with only that.
+		ahead = max(min(growth*refused, r.shares.perQuery), refused+refused/growth)
 	}
 }
 
