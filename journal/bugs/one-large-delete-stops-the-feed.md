@@ -14,3 +14,5 @@ Single meters are no longer joined into wider ranges. A store passes over at mos
 The first replaces a test that twelve such answers fill a router, which is no longer so. It asks a router of 256 MiB for more than that can hold.
 
 **Cost.** A group is asked again for its part of a set that has been narrowed. A table counts the ranges for its header, so it fetches the later sets more than once.
+With imported history, on busy cores, 750,000 erased meters took a router 116 s and 84 MiB. Finding a group's time once for each stretch of ids, and a cheaper order, then took 300,000 from 61 s to 25.
+So many millions of meters that are erased within one span need a longer `timeout`.

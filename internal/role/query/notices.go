@@ -105,6 +105,7 @@ func (n *noticeSet) fill(from string, sources []noticeSource) error {
 func (n *noticeSet) fetch(from noticeSource) (whole bool, _ error) {
 	a, ids := n.answer, n.ids
 	req, more := from.request(ids)
+	owner := ownership{partitions: from.pages.partitions}
 	for more {
 		if err := cmp.Or(n.reserve(req.pageBytes), a.interrupted()); err != nil {
 			return false, err
@@ -117,7 +118,7 @@ func (n *noticeSet) fetch(from noticeSource) (whole bool, _ error) {
 			return false, errMoving
 		}
 		for _, notice := range g.notices {
-			if n.addOwned(notice, from.pages.partitions); len(n.notices) > 2*n.joined {
+			if n.addOwned(notice, &owner); len(n.notices) > 2*n.joined {
 				n.join()
 				n.narrow()
 			}
@@ -169,32 +170,62 @@ func isOfOneMeter(n catalog.Notice) bool {
 
 func isEmpty(n catalog.Notice) bool { return n.From >= n.To || n.End != "" && n.Start >= n.End }
 
+// ownership finds the time in which a group has had a meter. Notices come in order of id, and thousands in a row have the same answer.
+type ownership struct {
+	partitions []*timeline.Partition
+	// All the ids in keys have been the group's in the spans, once those have been found.
+	found bool
+	keys  point.KeyRange
+	spans []point.Span
+}
+
+func (o *ownership) of(meter string) []point.Span {
+	if o.found && o.keys.Contains([]byte(meter)) {
+		return o.spans
+	}
+	o.found, o.keys, o.spans = true, point.KeyRange{Start: meter}, nil
+	for _, p := range o.partitions {
+		if p.Keys.Contains([]byte(meter)) {
+			o.keys.End, o.spans = block.LowerEnd(o.keys.End, p.Keys.End), append(o.spans, point.Span{From: p.From, To: p.Until})
+		} else if p.Keys.Start > meter {
+			o.keys.End = block.LowerEnd(o.keys.End, p.Keys.Start)
+		}
+	}
+	o.spans = point.JoinSpans(o.spans)
+	return o.spans
+}
+
 // addOwned adds the parts of a notice that lie in its group's partitions. Each group takes a delete at a time of its own, so a late one must
 // not speak for another, which may have given a correction since.
-func (n *noticeSet) addOwned(notice catalog.Notice, partitions []*timeline.Partition) {
-	if below := n.readBelow(notice, partitions); notice.Erased && notice.From < below {
+func (n *noticeSet) addOwned(notice catalog.Notice, owner *ownership) {
+	if !notice.Erased {
+		for _, p := range owner.partitions {
+			n.addDuring(within(notice, p.Keys), point.Span{From: p.From, To: p.Until})
+		}
+		return
+	}
+	owned := owner.of(notice.Start)
+	if below := n.readBelow(notice, owned); notice.From < below {
 		// The feed gives no rows of that time, so a read is right whenever it is made.
 		n.add(catalog.Notice{Start: notice.Start, End: notice.End, From: notice.From, To: min(notice.To, below)})
 		notice.From = below
 	}
-	for _, p := range partitions {
-		part := within(notice, p.Keys)
-		part.From, part.To = max(part.From, p.From), min(part.To, p.Until)
-		n.add(part)
+	for _, span := range owned {
+		n.addDuring(notice, span)
+	}
+}
+
+func (n *noticeSet) addDuring(notice catalog.Notice, span point.Span) {
+	if notice.From, notice.To = max(notice.From, span.From), min(notice.To, span.To); !isEmpty(notice) {
+		n.add(notice)
 	}
 }
 
 // readBelow returns the end of the time in which it will not do to drop a group's parts of an erasure. That has each cold bucket which the
 // group shares with another, since a consumer may hold it as one row.
-func (n *noticeSet) readBelow(erasure catalog.Notice, partitions []*timeline.Partition) int64 {
-	var owned []point.Span
-	for _, p := range partitions {
-		if erasure.Erased && p.Keys.Contains([]byte(erasure.Start)) {
-			owned = append(owned, point.Span{From: p.From, To: p.Until})
-		}
-	}
+func (n *noticeSet) readBelow(erasure catalog.Notice, owned []point.Span) int64 {
 	below, cold := n.sharedBelow, point.Span{From: erasure.From + 1, To: min(erasure.To, erasure.ColdBelow)}
-	for _, span := range point.JoinSpans(owned) {
+	for _, span := range owned {
 		for _, bound := range [...]int64{span.From, span.To} {
 			if cold.Contains(bound) && bound%n.grain != 0 {
 				below = max(below, roundUp(bound, n.grain))
@@ -225,14 +256,23 @@ func (n *noticeSet) add(notice catalog.Notice) {
 	n.notices, n.bytes = append(n.notices, notice), n.bytes+bytesOf(notice)
 }
 
-// kindOf returns the place of a notice's kind in a set: the erased ones, other single meters, and ranges of several.
-func kindOf(n catalog.Notice) int64 { return flag(!n.Erased, 1+flag(!isOfOneMeter(n), 1)) }
+// compareNotices puts the erased ones first, then other single meters, and then ranges of several.
+func compareNotices(a, b catalog.Notice) int {
+	if a.Erased != b.Erased {
+		return int(flag(b.Erased, 1) - flag(a.Erased, 1))
+	}
+	if !a.Erased && isOfOneMeter(a) != isOfOneMeter(b) {
+		return int(flag(isOfOneMeter(b), 1) - flag(isOfOneMeter(a), 1))
+	}
+	if order := strings.Compare(a.Start, b.Start); order != 0 {
+		return order
+	}
+	return cmp.Or(strings.Compare(a.End, b.End), cmp.Compare(a.From, b.From))
+}
 
 // join sorts the notices, and makes one of those of a kind that have the same ids and whose times meet.
 func (n *noticeSet) join() {
-	slices.SortFunc(n.notices, func(a, b catalog.Notice) int {
-		return cmp.Or(cmp.Compare(kindOf(a), kindOf(b)), cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.From, b.From))
-	})
+	slices.SortFunc(n.notices, compareNotices)
 	n.answer.spend(len(n.notices))
 	joined, single := n.notices[:0], 0
 	for _, next := range n.notices {
