@@ -1,11 +1,11 @@
 # A check of the tests that changed since `8f602b28`
 
-A model that wrote none of the changes read each one to an existing test, checker, oracle, planted bug or script, up to `778464b9`.
-No fault test's seed, load or time limit was lowered.
+A model that wrote none of the changes read each one to an existing test, checker, oracle, planted bug or script, up to `2692da39`.
+It found one oracle eased, and no fault test's load or limit.
 
 | Change | Verdict |
 |---|---|
-| `querytest/energy.go`: a warning is allowed after a meter's last reading, whenever `Due` is unset | **Eased.** Warning of that time is deliberate, but for the last hour. Five of the oracle's six users set no `Due`, so they now accept a false warning for almost any meter whose readings end in the range, and require none |
+| `querytest/energy.go`: a warning is allowed after a meter's last reading, whenever `Due` is unset | **Eased.** Warning of that time is deliberate, but for the last hour. Five of the oracle's six users set no `Due`, so they now accept a false warning for almost any meter whose readings end in the range, and require none. Their tests of energy pass with that clause removed and `Due` set |
 | The same: the warning of meters with no reading is not counted | **Eased a little.** The warning is new. The oracle refuses it for a meter that it has heard, but never requires it. It also passes "could not be sought", which has the same words, with no fault |
 | `querytest`: steps are cut at exchanges, intervals end after their length, a break counts in the row of its step, and a limited reader counts its own readings | Deliberate. Values are compared as closely as before |
 | `editors/check.go`: a cold replace may conflict if a line of the same request, meter and bucket was `too_old` | **Wider, but justified.** Such a bucket is given only in part, which could conflict before too. The `too_old` must itself be justified, and the checks of stored values are unchanged |
@@ -21,5 +21,7 @@ No fault test's seed, load or time limit was lowered.
 | `csvimport`, `parquettable`, `jsonreading`, `consume`: other expected outcomes | Deliberate. More files are refused, and 96-bit times are UTC as the manual says |
 | `scenarios/limited_test.go` names `4c6f07b7`; the list of releases and the rolling upgrade go to format 6 | As strict. That was the only release that it ran |
 | `manual/start_test.go`, `backup_test.go`, `unanswered_test.go`, `replays_test.go` | Stricter |
-| The script for a move's note and a power cut upgrades by way of `8f602b28` | As strict in faults, waits and verdict. It no longer tries a direct rolling upgrade from `4c6f07b7` |
-| All others | They follow changed signatures or new fields |
+| The script for a move's note and a power cut upgrades by way of `8f602b28` | As strict in faults, waits and verdict. A direct rolling upgrade from `4c6f07b7` is no longer documented, and the former script holds too if it awaits format 6 |
+| `trial/forgotten_imports_test.go`: tables that only the bucket shows await an operator | Deliberate. They must be refused until then, and both choices are checked |
+| `trial/marks_test.go`: a fixed wait and a look at the members replace the wait for a whole group; two planted bugs have new edits | As strict, with more cases. The edits follow the code |
+| All others | They follow changed signatures, or add fields, imports or hooks |
