@@ -6,7 +6,7 @@
 
 **Cause.** A leader counted only the followers that it heard, and a replica applied its log whatever that took.
 
-**Fix.** A silent member's last word holds until it is replaced, or the group's table has shrunk by a tenth. And a follower whose tables would not fit rests: it logs and votes, and copies checkpoints, until they do.
+**Fix.** A silent member's last word holds until it is replaced, the tables on the leader's node have shrunk by a tenth, or a late window has passed. Going by the group's own table, as at first, left the other groups closed for good, which a tester found. And a follower whose tables would not fit rests: it logs and votes, and copies checkpoints, until they do.
 
 | Also considered | Why not |
 |---|---|

@@ -45,7 +45,7 @@ type footing struct {
 	awake  atomic.Bool  // it takes that, or is about to
 	unsure atomic.Bool  // it has just started, and has yet to hear its leader
 
-	bulk     int64 // what its machine takes now
+	all      int64 // what all the node's machines need
 	sizing   bool  // some replica of the node is unsure
 	outgrown bool  // it is a follower whose machine would not fit beside those that are awake
 }
@@ -58,20 +58,20 @@ func (r *Replica) reviewFooting() {
 		f.outgrown = f.outgrown && !r.leading
 		return
 	}
-	f.bulk = m.Bulk()
-	needs, most := max(f.bulk, r.capacity.leadersBulk), m.MostBulk()
+	bulk := m.Bulk()
+	needs, most := max(bulk, r.capacity.leadersBulk), m.MostBulk()
 	f.needs.Store(needs)
 	f.unsure.Store(r.ticks < sizingTicks && !r.leading && (most == 0 || !r.capacity.heardLeader))
-	var all, awake int64
-	f.sizing = false
+	var awake int64
+	f.all, f.sizing = 0, false
 	for _, other := range r.host.Replicas() {
 		theirs := &other.capacity.footing
-		all, f.sizing = all+theirs.needs.Load(), f.sizing || r.ticks < sizingTicks && theirs.unsure.Load()
+		f.all, f.sizing = f.all+theirs.needs.Load(), f.sizing || r.ticks < sizingTicks && theirs.unsure.Load()
 		if other == r || theirs.awake.Load() {
 			awake += theirs.needs.Load()
 		}
 	}
 	// A node that is past its limit has much to copy too, so it stays well below that. One that keeps up has its memory already.
-	f.outgrown = most > 0 && all > most && awake > most/2 && needs > f.bulk && !r.leading && r.rester.duty != applying
+	f.outgrown = most > 0 && f.all > most && awake > most/2 && needs > bulk && !r.leading && r.rester.duty != applying
 	f.awake.Store(!f.outgrown && !r.resting())
 }

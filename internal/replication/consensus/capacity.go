@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -21,7 +22,7 @@ type capacity struct {
 	leadersBulk int64 // the size of the leader's machine as last heard, or 0 in the leader itself
 	heardLeader bool
 	footing     footing
-	// heardAtBulk is the size of a leader's machine when it last heard each follower.
+	// heardAtBulk is the size of all the machines on a leader's node when it last heard each follower.
 	heardAtBulk map[uint64]int64
 }
 
@@ -31,7 +32,7 @@ func (c *capacity) lead(view *cluster.View, group *cluster.Group, members durabl
 	if group == nil {
 		return
 	}
-	c.crowding.Store(uint64(c.worstCrowding(group, p)))
+	c.crowding.Store(uint64(c.worstCrowding(group, p, view.Settings.LateWindow)))
 	c.sparing = members.Majority(func(id uint64) bool { return !p.isOverfull(id) && p.logs(id) })
 	c.cramped.Store(slices.ContainsFunc(members.Voting(), p.isOverfull) && !c.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
 		node := view.Node(m.Node)
@@ -40,17 +41,19 @@ func (c *capacity) lead(view *cluster.View, group *cluster.Group, members durabl
 }
 
 // worstCrowding returns the highest Crowding among the peers. One that is silent must later apply all that comes meanwhile. So its last
-// word holds until control replaces it, but for while the machine is well below its size of then.
-func (c *capacity) worstCrowding(group *cluster.Group, p *peers) (worst Crowding) {
+// word holds until control replaces it, or what crowded it may have gone. That may have been another group's: it shows in this node's
+// machines if they share that, and lasts a late window at most.
+func (c *capacity) worstCrowding(group *cluster.Group, p *peers, lateWindow time.Duration) (worst Crowding) {
 	const shrunk = 0.9
 	if c.heardAtBulk == nil {
 		c.heardAtBulk = map[uint64]int64{}
 	}
 	for _, m := range group.Members {
 		if _, known := c.heardAtBulk[m.Replica]; !known || !p.silent(m.Replica) {
-			c.heardAtBulk[m.Replica] = c.footing.bulk
+			c.heardAtBulk[m.Replica] = c.footing.all
 		}
-		if !p.silent(m.Replica) || !m.Leaving && float64(c.footing.bulk) >= shrunk*float64(c.heardAtBulk[m.Replica]) {
+		holds := float64(c.footing.all) >= shrunk*float64(c.heardAtBulk[m.Replica]) && time.Duration(p.quietFor(m.Replica))*tickInterval < lateWindow
+		if !p.silent(m.Replica) || !m.Leaving && holds {
 			worst = max(worst, p.said(m.Replica).crowding)
 		}
 	}

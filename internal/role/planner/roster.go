@@ -87,6 +87,7 @@ type team struct {
 	change  GroupChange
 	bytes   int64   // the size of a replica
 	table   float64 // the size of its table of meters
+	fill    float64 // how much of their limit the tables take on its fullest store
 }
 
 func (p *Planner) newRoster(view *cluster.View) *roster {

@@ -9,6 +9,9 @@ import "github.com/veltra-grid/wattshed/internal/data/cluster"
 const (
 	// A copy may take a store's tables up to tablesFit of their limit, at which new meters would be refused.
 	tablesFit = 0.95
+	// It may also make the store as full as one of the group's own, give or take tablesAlike, up to tablesMost. A store like the one that
+	// it replaces then always fits.
+	tablesAlike, tablesMost = 1.03, 1.14
 	// A table under slightTable of a store's limit fits anywhere.
 	slightTable = 0.01
 	// Ranges that move may take a seventh beyond the limit. A store that has used half of that is given no more.
@@ -30,6 +33,7 @@ func (r *roster) weighTables() {
 		for _, m := range t.record.Members {
 			if h := r.hosts[m.Node]; meters[i] > 0 && alive(r.view, m) {
 				t.table = max(t.table, h.reportedTables()*meters[i]/onStore[m.Node])
+				t.fill = max(t.fill, h.state.usage.Meters)
 			}
 		}
 	}
@@ -46,7 +50,8 @@ func (h *host) hasMemoryFor(t *team) bool {
 	for _, other := range h.teams {
 		seated += other.table
 	}
-	return limit == 0 || t.table < slightTable*limit || max(seated, h.reportedTables())+t.table <= tablesFit*limit
+	allowed := max(tablesFit, min(tablesAlike*t.fill, tablesMost))
+	return limit == 0 || t.table < slightTable*limit || max(seated, h.reportedTables())+t.table <= allowed*limit
 }
 
 func (p *Planner) fullOfMeters(node *cluster.Node) bool {

@@ -97,3 +97,40 @@ func TestAStoreThatItsGroupsHaveOutgrownReturnsWithinItsMemory(test *testing.T) 
 		t.await("going on with the small store's vote", 10*time.Second, t.writeEverywhere)
 	}, withQuickRepair)
 }
+
+func TestAStoreAtItsLimitOnMetersIsReplacedByOneLikeIt(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.fillWithMeters()
+		dead := t.with(cluster.Store)[0]
+		t.lose(dead)
+		t.addHost("", cluster.Store).memory = dead.memory
+		t.await("repairing", recoveryLimit, func() error {
+			if t.routersView().HoldsReplica(dead.Name) {
+				return errors.New("the dead store is still a member")
+			}
+			return nil
+		})
+	}, withQuickRepair)
+}
+
+func TestADeadStoresCrowdingEndsWithTheIdsThatCausedIt(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores, via := t.with(cluster.Store), t.with(cluster.Router)[0]
+		for _, h := range stores {
+			h.memory = 6 << 20
+		}
+		t.Sleep(15 * time.Second)
+		all := t.meters
+		t.meters = all[len(all)-1:]
+		for round := 0; t.invent(round) > 20; round++ {
+		}
+		t.meters = all
+		t.Sleep(2 * time.Second)
+		t.lose(stores[2])
+		t.keepProbing()
+		t.Sleep(3 * t.settings.LateWindow)
+		if stored := t.invent(-1); stored != 240 {
+			t.Fail(fmt.Errorf("%s stores %d of 240 new meters", via.Name, stored))
+		}
+	}, func(s *cluster.Settings) { s.Autopilot, s.LateWindow = false, 30*time.Second })
+}
