@@ -10,6 +10,8 @@
 
 The first attempt took any label that the scan passed up for selected, unless `*` had asked for it. The tester of that fix billed a part of a step through `IN (SELECT …)`, had sound reports refused, and got a label read as NULL. The wrapper now follows the label through the statement. It is selected if it reaches the result or an aggregate, sets rows apart, or pairs them with another table's.
 
+A reviewer still got a part through `IN (SELECT …)`, where the planner made one scan for each id, and where a second scan of `energy` selected the label. An unclear label now gives no such lookups, and a scan is known by its name and the columns that it reads. Two scans that agree in both still count as one.
+
 **Test.** `TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten`.
 
-**Cost.** A few queries that ran before fail once a meter's label changes within a step, and the error says what to write.
+**Cost.** A few queries that ran before fail once a meter's label changes within a step, and the error says what to write. Single rows whose label is only tested by a join are found by one scan of all meters.

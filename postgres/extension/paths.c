@@ -5,6 +5,7 @@
 #include "catalog/pg_collation.h"
 #include "optimizer/pathnode.h"
 #include "optimizer/paths.h"
+#include "optimizer/restrictinfo.h"
 #include "utils/typcache.h"
 
 static void size_table(PlannerInfo *root, RelOptInfo *rel, Oid relation) {
@@ -59,6 +60,17 @@ static void offer_time_order(Source *source, Estimate whole) {
 			wanted->pk_strategy == BTLessStrategyNumber ? "oldest" : "newest");
 }
 
+/* hides_splits reports whether a join's clauses test a label that must not split a step. Each lookup would see only one part. */
+static bool hides_splits(Source *source, ParamPathInfo *join) {
+	ListCell *cell;
+	foreach (cell, pull_var_clause((Node *)extract_actual_clauses(join->ppi_clauses, false), PVC_RECURSE_PLACEHOLDERS)) {
+		Var *var = lfirst_node(Var, cell);
+		if (var->varno == (int)source->rel->relid && var->varattno > 0 && bms_is_member(var->varattno, source->unclear))
+			return true;
+	}
+	return false;
+}
+
 /* offer_lookups offers a scan for each row of any tables from which a join could make a filter. */
 static void offer_lookups(Source *source) {
 	RelOptInfo *rel = source->rel;
@@ -66,7 +78,7 @@ static void offer_lookups(Source *source) {
 	foreach (cell, ws_join_clauses(source)) {
 		Relids outer = bms_del_member(bms_union(lfirst_node(RestrictInfo, cell)->clause_relids, rel->lateral_relids), rel->relid);
 		ParamPathInfo *join = get_baserel_parampathinfo(source->root, rel, outer);
-		if (!join)
+		if (!join || hides_splits(source, join))
 			continue;
 		Estimate estimate = ws_estimate(source, list_concat_copy(rel->baserestrictinfo, join->ppi_clauses), INFINITY);
 		join->ppi_rows = estimate.rows;

@@ -48,6 +48,12 @@ static RangeTblEntry *table_of(Var *var, Trace trace) {
 	return is_known ? rt_fetch(var->varno, list_nth_node(Query, trace.levels, var->varlevelsup)->rtable) : NULL;
 }
 
+/* The planner works on copies of a statement's tables. Two scans of one table are told apart by their names and the columns that they read. */
+static bool is_scanned(RangeTblEntry *table, Source *source) {
+	RangeTblEntry *own = planner_rt_fetch(source->rel->relid, source->root);
+	return table->relid == own->relid && equal(table->eref, own->eref) && bms_equal(table->selectedCols, own->selectedCols);
+}
+
 static bool var_carries(Var *var, Trace trace) {
 	check_stack_depth();
 	CHECK_FOR_INTERRUPTS();
@@ -57,8 +63,7 @@ static bool var_carries(Var *var, Trace trace) {
 	if (!table || table->self_reference)
 		return false;
 	if (table->rtekind == RTE_RELATION)
-		return table->relid == planner_rt_fetch(trace.source->rel->relid, trace.source->root)->relid &&
-			var->varattno == trace.column->varattno;
+		return is_scanned(table, trace.source) && var->varattno == trace.column->varattno;
 	if (table->rtekind == RTE_JOIN) {
 		trace.levels = list_copy_tail(trace.levels, up);
 		return var->varattno <= list_length(table->joinaliasvars) && carries(list_nth(table->joinaliasvars, var->varattno - 1), trace);

@@ -62,6 +62,9 @@ func TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten(t *testing.T) {
 	}
 	for _, query := range []string{
 		"SELECT value FROM energy WHERE DAY AND feeder LIKE 'F%'",
+		"SELECT max(value) FROM energy WHERE DAY AND feeder IN (SELECT id FROM feeders)",
+		"SELECT value FROM energy WHERE DAY AND feeder IN (SELECT id FROM (VALUES ('F1'), ('F2') LIMIT 2) f (id))",
+		"UPDATE bills b SET kwh = value FROM energy e WHERE e.meter = b.meter AND DAY AND feeder IN (SELECT feeder FROM energy WHERE DAY GROUP BY 1 HAVING sum(value) > 10)",
 		"UPDATE bills b SET kwh = value FROM energy e WHERE e.meter = b.meter AND DAY AND feeder IN (SELECT id FROM feeders)",
 		"UPDATE bills b SET kwh = value FROM energy e, feeders WHERE e.meter = b.meter AND DAY AND feeder = id",
 		"SELECT value FROM energy WHERE DAY AND NOT EXISTS (SELECT FROM feeders WHERE id = feeder AND name = '')",
