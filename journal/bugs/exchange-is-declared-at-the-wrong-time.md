@@ -8,10 +8,10 @@
 
 **Fix.** A table's row goes through the same joining of date and time, and the same checks, with the same survey of the columns. Two columns that could each be the time must agree, unless one is chosen. A quoted cell may now have several lines, if its column is not used.
 
-The first attempt knew a rival only by its usual name, and a time of day only by its colon. Its tester found six more forms, such as `date,hour,minute`. Now any column that may hold the time needs a choice, or `--ignore`.
+The first attempt knew a rival only by its usual name, and a time of day only by its colon. Its tester found six more forms, such as `date,hour,minute`. Now any column that may hold the time needs a choice, or `--ignore`. A reviewer then found `14h30`, `T14:30`, more headings, and a date that is a Unix time.
 
 **Test.** `TestATablesTimeIsHeldAgainstTheRestOfItsRow` and `TestTheZoneOfALabelsRowMustBearOutItsFrom`.
 
-**Left.** Exchanges that were declared wrongly stay, since nothing shows which they are. The changelog says how to mend them.
+**Left.** Exchanges that were declared wrongly stay, since nothing shows which they are. The changelog says how to mend them. Bare digits such as `1430` count as a time only under a heading that suggests one, since `2019` under `built` is a year.
 
 **Cost.** The first 200,000 rows of a table with further columns are cut into cells twice.

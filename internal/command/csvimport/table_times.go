@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"regexp"
@@ -58,7 +59,10 @@ func (t *rowTimes) read(cells []string) (time.Time, error) {
 }
 
 // timeHeading is that of a column whose numbers may be hours or minutes, with or without a mark between them.
-var timeHeading = regexp.MustCompile(`(?i)time|hour|minute|clock|zeit|heure|hora|tijd|^(hh|hr|mm|min)$`)
+var timeHeading = regexp.MustCompile(`(?i)time|hour|minute|clock|zeit|heure|hora|tijd|hhmm|^(hh|hr|mm|min|ora|uhr|uur|kl)$`)
+
+// markedClock is a time of day under any heading, though it is not read as one.
+var markedClock = regexp.MustCompile(`(?i)^(T\d\d:?|\d\d? ?h ?)\d\d(\D|$)`)
 
 // checkAlone fails if a column that is left out may have a row's time, or the time of day that it lacks.
 func (t *rowTimes) checkAlone(cells []string) error {
@@ -68,13 +72,14 @@ func (t *rowTimes) checkAlone(cells []string) error {
 		return t.errClock(cells, h.time)
 	}
 	own, unread := r.times.read(text) // A row is refused for that afterwards.
-	isDate := own.bareDate || withoutMidnight(text) != text || unread != nil && !strings.Contains(text, ":")
+	isDate := own.bareDate || withoutMidnight(text) != text || !strings.Contains(text, ":") && (unread != nil || beginsADay(own.at, time.UTC) || beginsADay(own.at, r.times.zone))
 	for _, column := range append(h.unexplained(len(h.names)), h.date) {
 		if column < 0 || cells[column] == "" || slices.Contains(r.timeHints.offsets, column) {
 			continue
 		}
 		cell := cells[column]
-		isClock := isTimeOfDay(cell) && clockAlone.MatchString(cell) || timeHeading.MatchString(h.names[column]) && !looksLikeTime(cell) && isDigit(cell[0])
+		isClock := isTimeOfDay(cell) && clockAlone.MatchString(cell) || markedClock.MatchString(cell) ||
+			timeHeading.MatchString(h.names[column]) && !looksLikeTime(cell) && isDigit(cell[0])
 		if isDate && isClock && column != h.date && strings.Trim(withoutMidnight(cell), "0.") != "" {
 			return t.errClock(cells, column)
 		}
@@ -84,6 +89,11 @@ func (t *rowTimes) checkAlone(cells []string) error {
 		}
 	}
 	return nil
+}
+
+func beginsADay(t time.Time, zone *time.Location) bool {
+	hour, minute, second := t.In(cmp.Or(zone, time.UTC)).Clock()
+	return hour+minute+second == 0
 }
 
 // differs reports whether a cell has another time than a row's own. A number may be anything, and checkBeside compares the row's date.
