@@ -8,6 +8,6 @@
 
 **Fix.** Notices have pages of their own, for the whole list. The router reserves their memory before it asks, and sends the ranges out in parts. The Go client also refused an ending of over 32 MiB, and would have asked for it for ever.
 
-**Test.** `TestTheFeedOfALongListTellsOfEveryDelete` and `TestTheRangesOfALargeDeleteCountAgainstTheRoutersMemory`.
+**Test.** `TestTheFeedOfALongListTellsOfEveryDelete` and `TestTheFeedTellsOfMoreErasuresThanItsRouterHasMemoryFor`.
 
 **Cost.** One more call to each group that has notices, one group after another. About a dozen answers with such a delete fit a router at once, and others get a 503. The pages need cluster format 4.
