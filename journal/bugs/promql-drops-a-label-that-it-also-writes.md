@@ -6,8 +6,10 @@
 
 **Cause.** A series gets only the labels that its expression names. The list of those left out each name that the expression makes anywhere. That filter was written for the warning about unknown names.
 
-**Fix.** A name that is made is loaded too, if the cluster has it in that spelling. It only gets no warning if not.
+**Fix.** A name that is made is loaded too, if some operation may see the stored label, and the cluster has it in that spelling.
 
-**Test.** `TestASeriesHasALabelThatItsExpressionAlsoWrites`.
+**A wrong first fix** loaded every name that is made. A tester of the fix, a model, found that a meter which had switched feeders then gave two equal series, and that a query's own label needed the cold store.
 
-**Cost.** An expression that makes a label now needs the names of the cluster's, as one that reads a label does.
+**Tests.** `TestASeriesHasALabelThatItsExpressionAlsoWrites` and `TestALabelThatIsOnlyWrittenIsNotRead`.
+
+**Cost.** An expression that groups by a label which it makes for only some series asks for the names of the cluster's. If those cannot be read, it is answered with a warning.

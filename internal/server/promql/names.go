@@ -3,6 +3,7 @@ package promql
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,7 +31,7 @@ type naming struct {
 }
 
 // name returns the naming of a query that expects some names, and a warning if one of them means nothing. The names that it makes
-// itself may be the cluster's too, and need not.
+// itself may be the cluster's too, and need not. So it can do without those.
 func (e *Engine) name(ctx context.Context, expected []string, made ...string) (n naming, warnings []string, _ error) {
 	names := slices.Concat(expected, made)
 	n.confined = query.AccessOf(ctx).ByLabels()
@@ -43,7 +44,9 @@ func (e *Engine) name(ctx context.Context, expected []string, made ...string) (n
 		return n, nil, nil
 	}
 	known, err := e.reader.LabelNames(ctx)
-	if err != nil {
+	if err != nil && !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(expected, name) }) {
+		return n, []string{fmt.Sprintf("the cluster's labels cannot be read, so a series has %.70q only where the query makes it", names[0])}, nil
+	} else if err != nil {
 		return n, nil, err
 	}
 	for _, name := range names {
@@ -94,34 +97,79 @@ func (n naming) metric(b *labels.ScratchBuilder, name, meter string, by []string
 	return b.Labels()
 }
 
-// namesIn returns the labels that an expression makes, and those that only the stored series can give it.
-func namesIn(expr parser.Expr) (expected, made []string) {
-	var selected, used []string
+// namesIn returns the labels that only the stored series can give an expression, and those that it both makes and may read of them.
+func namesIn(expr parser.Expr) (expected, shared []string) {
+	var used, read, made []string
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		switch n := node.(type) {
-		case *parser.VectorSelector:
-			selected = append(selected, namesOf(n.LabelMatchers)...)
-		case *parser.AggregateExpr:
-			used = append(used, n.Grouping...)
-			if n.Op == parser.COUNT_VALUES {
-				made = append(made, textsOf(n.Param)...)
-			}
-		case *parser.BinaryExpr:
-			if n.VectorMatching != nil {
-				used = slices.Concat(used, n.VectorMatching.MatchingLabels, n.VectorMatching.Include)
-			}
-		case *parser.Call:
-			switch n.Func.Name {
-			case "label_replace":
-				made, used = append(made, textsOf(n.Args[1])...), append(used, textsOf(n.Args[3])...)
-			case "label_join":
-				made, used = append(made, textsOf(n.Args[1])...), append(used, textsOf(n.Args[3:]...)...)
+		if selector, is := node.(*parser.VectorSelector); is {
+			expected = append(expected, namesOf(selector.LabelMatchers)...)
+		}
+		uses, makes := labelsOf(node)
+		for _, name := range uses {
+			if slices.ContainsFunc(parser.Children(node), func(operand parser.Node) bool { return passesOn(operand, name) }) {
+				read = append(read, name)
 			}
 		}
+		used, made = append(used, uses...), append(made, makes...)
 		return nil
 	})
-	// label_replace takes an empty source for a constant.
-	return append(selected, slices.DeleteFunc(used, func(name string) bool { return name == "" || slices.Contains(made, name) })...), made
+	for _, name := range used {
+		switch {
+		case name == "": // label_replace takes an empty source for a constant.
+		case !slices.Contains(made, name):
+			expected = append(expected, name)
+		case slices.Contains(read, name):
+			shared = append(shared, name)
+		}
+	}
+	return expected, shared
+}
+
+// labelsOf returns the labels that one operation uses of its operands, and any that it makes.
+func labelsOf(node parser.Node) (uses, makes []string) {
+	switch n := node.(type) {
+	case *parser.AggregateExpr:
+		if n.Op == parser.COUNT_VALUES {
+			makes = textsOf(n.Param)
+		}
+		return n.Grouping, makes
+	case *parser.BinaryExpr:
+		if n.VectorMatching != nil {
+			return slices.Concat(n.VectorMatching.MatchingLabels, n.VectorMatching.Include), nil
+		}
+	case *parser.Call:
+		switch n.Func.Name {
+		case "label_replace":
+			return textsOf(n.Args[3]), textsOf(n.Args[1])
+		case "label_join":
+			return textsOf(n.Args[3:]...), textsOf(n.Args[1])
+		}
+	}
+	return nil, nil
+}
+
+// passesOn reports whether a node's result may have a label as a stored series has it.
+func passesOn(node parser.Node, name string) bool {
+	if _, selects := node.(*parser.VectorSelector); selects {
+		return true
+	}
+	if _, makes := labelsOf(node); slices.Contains(makes, name) && !mayKeep(node) {
+		return false
+	}
+	return slices.ContainsFunc(parser.Children(node), func(operand parser.Node) bool { return passesOn(operand, name) })
+}
+
+// Such a pattern matches every text, or every one that is not empty.
+var anyText, anyID = regexp.MustCompile(`^[()^]*\.\*[()$]*$`), regexp.MustCompile(`^[()^]*(\.\+|\.[()]*\.\*|\.\*[()]*\.)[()$]*$`)
+
+// mayKeep reports whether an operation that makes a label may leave it as it is, as label_replace does unless its pattern matches.
+func mayKeep(node parser.Node) bool {
+	call, _ := node.(*parser.Call)
+	if call == nil || call.Func.Name != "label_replace" {
+		return false
+	}
+	texts := textsOf(call.Args[3:]...)
+	return len(texts) < 2 || texts[0]+texts[1] != "" && !anyText.MatchString(texts[1]) && (texts[0] != MeterLabel || !anyID.MatchString(texts[1]))
 }
 
 func namesOf(matchers []*labels.Matcher) (names []string) {
