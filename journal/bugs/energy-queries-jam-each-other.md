@@ -6,8 +6,8 @@
 
 **Causes.** The query that had all its memory still had to queue for the read of its outskirts, behind those that waited for it to end. A store refused a page for good only beyond a constant of 128 MiB, though it may have less for all pages.
 
-**Fix.** An inner query spends the memory of the answer that needs it. A store refuses a page for good if it would not fit alone either.
+**Fix.** An inner query whose share has no room spends the memory of the answer that needs it. At first it always did, and a tester of the fix found small bills waiting 3 s behind large reports. A store refuses a page for good if it would not fit alone either.
 
-**Tests.** `TestTheQueryThatAnAnswerNeedsWaitsForNoneThatWaitForThatAnswer` and `TestAPageThatItsStoreCouldNeverHoldIsRefusedForGood`.
+**Tests.** `TestTheSmallQueryThatAnAnswerNeedsWaitsForNoLargeOne`, `TestTheQueryThatAnAnswerNeedsWaitsForNoneThatWaitForThatAnswer` and `TestAPageThatItsStoreCouldNeverHoldIsRefusedForGood`.
 
 **Cost.** None.

@@ -40,8 +40,8 @@ type memory struct {
 	// purse has what it needs beyond its start. That is own, unless the answer is a part of a larger request.
 	purse *purse
 	own   purse
-	// isInner is set if the request has another answer open. It then takes all its memory from the purse, since it must not queue
-	// behind those that wait for that answer to end.
+	// isInner is set if the request has another answer open. It must not queue behind those that wait for that answer to end,
+	// so it begins with the purse's memory unless its share has room at once.
 	isInner bool
 
 	// The tasks that fetch a report's pages add to its cells, so a mutex guards the rest.
@@ -78,10 +78,6 @@ func (a *Answer) shareFor(size size) *share {
 		return &a.reader.shares.cold[size]
 	}
 	return &a.reader.shares.hot[size]
-}
-
-func (s *shares) isSmall(in *share) bool {
-	return in == &s.hot[small] || in == &s.hot[listing] || in == &s.cold[small] || in == &s.cold[listing]
 }
 
 // runBytes is the most that a decoded run takes.
@@ -139,8 +135,7 @@ func (a *Answer) beginIn(from *share, bytes int, waits bool) error {
 	bytes = min(bytes, int(from.Ceiling())) // The rest counts as growth.
 	switch {
 	case h.isInner:
-		// The reads around a small report of energy are small too, and must not wait for the growth of large ones.
-		if !a.calls.dispensable || !a.reader.shares.isSmall(from) || !from.Take(owner, int64(bytes), 0) {
+		if !from.Take(owner, int64(bytes), 0) {
 			return nil
 		}
 	case !a.queues():
@@ -250,7 +245,17 @@ func (a *Answer) awaitGrowth() error {
 }
 
 // noteProgress tells the queries that wait for memory that this one is getting on. Any task may call it.
-func (a *Answer) noteProgress() { a.held.purse.noteProgress(true) }
+func (a *Answer) noteProgress() {
+	h := &a.held
+	if h.purse.noteProgress(true); !h.isInner {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.from != nil {
+		h.from.progress.Add(1)
+	}
+}
 
 func (a *Answer) freeMemory() {
 	a.fetcher.close()

@@ -94,6 +94,26 @@ func TestTheQueryThatAnAnswerNeedsWaitsForNoneThatWaitForThatAnswer(t *testing.T
 	})
 }
 
+func TestTheSmallQueryThatAnAnswerNeedsWaitsForNoLargeOne(t *testing.T) {
+	c := fleet(1)
+	simulated(t, c, func(w *sim.World, _ *query.Reader) {
+		reader, _ := small(w, c)
+		_ = sched.Parallel(w, 5, 5, func(i int) error {
+			answer := must(reader.Run(t.Context(), oneMeter("m0007")))
+			defer answer.Close()
+			for step := 0; i > 0 && step < 12 && answer.Reserve(1<<20) == nil; step++ {
+				w.Sleep(time.Millisecond)
+			}
+			if w.Sleep(time.Second); i > 0 {
+				w.Sleep(time.Second)
+			} else if _, err := countRows(reader.Run(answer.Inner(), oneMeter("m0008"))); err != nil || w.Elapsed() > time.Second {
+				t.Errorf("after %v it ended with %v", w.Elapsed(), err)
+			}
+			return nil
+		})
+	})
+}
+
 func TestWorkThatFindsNoRoomBeginsAgainAndShutsOutNoModestWork(t *testing.T) {
 	c, tooLarge := fleet(1), errors.New("too large")
 	simulated(t, c, func(w *sim.World, _ *query.Reader) {
