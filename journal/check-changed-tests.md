@@ -5,8 +5,8 @@ It found one oracle eased, and no fault test's load or limit.
 
 | Change | Verdict |
 |---|---|
-| `querytest/energy.go`: a warning is allowed after a meter's last reading, whenever `Due` is unset | **Eased.** Warning of that time is deliberate, but for the last hour. Five of the oracle's six users set no `Due`, so they now accept a false warning for almost any meter whose readings end in the range, and require none. Their tests of energy pass with that clause removed and `Due` set |
-| The same: the warning of meters with no reading is not counted | **Eased a little.** The warning is new. The oracle refuses it for a meter that it has heard, but never requires it. It also passes "could not be sought", which has the same words, with no fault |
+| `querytest/energy.go`: a warning is allowed after a meter's last reading, whenever `Due` is unset | **Eased.** Warning of that time is deliberate, but for the last hour. Five of the oracle's six users set no `Due`, so they now accept a false warning for almost any meter whose readings end in the range, and require none. **Mended:** every user now gives the present, and that clause is gone |
+| The same: the warning of meters with no reading is not counted | **Eased a little.** The warning is new. The oracle refuses it for a meter that it has heard, but never requires it. It also passes "could not be sought", which has the same words, with no fault. **Mended in part:** it now refuses that. The tests in `energy_cuts_test.go` require the warning, and the oracle still does not |
 | `querytest`: steps are cut at exchanges, intervals end after their length, a break counts in the row of its step, and a limited reader counts its own readings | Deliberate. Values are compared as closely as before |
 | `editors/check.go`: a cold replace may conflict if a line of the same request, meter and bucket was `too_old` | **Wider, but justified.** Such a bucket is given only in part, which could conflict before too. The `too_old` must itself be justified, and the checks of stored values are unchanged |
 | `editors/clients.go`: a line keeps its `too_old` when the commit refuses its bucket | As strict. That reason is still checked |

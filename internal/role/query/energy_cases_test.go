@@ -473,7 +473,7 @@ func checkAgainstOracle(t *testing.T, c *querytest.Cluster, q querytest.EnergyQu
 	settings, reader := &c.Current.Settings, query.NewReader(querytest.Unhurried{}, c)
 	want := querytest.EnergyOracle{
 		Kind: settings.FieldKinds[settings.Fields[0]], From: q.From, To: q.To, Hold: int64(q.Hold), Facts: map[string]energy.Facts{"d": facts},
-		Grain: fiveMinutes, ColdBelow: coldBelow, Due: c.Current.Clock.Time - oneHour,
+		Grain: fiveMinutes, ColdBelow: coldBelow, Present: c.Current.Clock.Now(),
 		RowOf: func(_ string, at int64) (querytest.EnergyRow, bool) {
 			return querytest.EnergyRow{Time: at - at%int64(q.Step)}, true
 		},

@@ -89,6 +89,7 @@ func (n *network) checkLongEnergy(t *testing.T, asked querytest.EnergyQuery) flo
 	}
 	defer a.Close()
 	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: int64(asked.Hold), Grain: fiveMinutes, ColdBelow: longEnd}
+	want.Present = n.Current.Clock.Now()
 	want.RowOf = func(meter string, at int64) (querytest.EnergyRow, bool) {
 		key, chosen := n.keyOf(asked.Plan, asked.By, meter, at)
 		return querytest.EnergyRow{Key: key, Time: at - at%int64(asked.Step)}, chosen

@@ -133,6 +133,7 @@ func TestAdjacentRangesAddUpToWhatARegisterTrulyCounted(t *testing.T) {
 					q.Meters = nil
 				}
 				want := querytest.EnergyOracle{Kind: kind, From: q.From, To: q.To, Grain: fiveMinutes, ColdBelow: coldBelow}
+				want.Present = c.Current.Clock.Now()
 				want.RowOf = func(_ string, at int64) (querytest.EnergyRow, bool) {
 					return querytest.EnergyRow{Time: at - at%int64(q.Step)}, true
 				}
@@ -446,6 +447,7 @@ func checkEveryRange(t *testing.T, kind point.FieldKind, every int64, values ...
 			q := querytest.EnergyQuery{Group: plan.Group{Step: time.Duration(fiveMinutes)}}
 			q.Meters, q.From, q.To = []string{"a"}, from, longBegin+24*oneHour
 			want := querytest.EnergyOracle{Kind: kind, From: q.From, To: q.To, Grain: fiveMinutes, ColdBelow: coldBelow}
+			want.Present = c.Current.Clock.Now()
 			want.RowOf = func(_ string, at int64) (querytest.EnergyRow, bool) {
 				return querytest.EnergyRow{Time: at - at%fiveMinutes}, true
 			}

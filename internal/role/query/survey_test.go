@@ -255,6 +255,7 @@ func (n *network) checkEnergy(t *testing.T, q plan.Plan, by []string) {
 	}
 	defer a.Close()
 	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: int64(asked.Hold), Grain: second, ColdBelow: end}
+	want.Present = n.Current.Clock.Now()
 	want.RowOf = func(meter string, at int64) (querytest.EnergyRow, bool) {
 		key, chosen := n.keyOf(q, by, meter, at)
 		row := querytest.EnergyRow{Key: key, Time: a.From}

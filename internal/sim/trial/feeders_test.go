@@ -111,7 +111,7 @@ func (g *grid) check() {
 		defer answer.Close()
 		want := querytest.EnergyOracle{
 			Kind: h.reader.View().Settings.FieldKinds[answer.Fields[0]], From: answer.From, To: answer.To, Hold: int64(q.Hold), Grain: int64(time.Second),
-			ColdBelow: answer.To,
+			ColdBelow: answer.To, Present: g.Now(),
 			RowOf: func(meter string, t int64) (querytest.EnergyRow, bool) {
 				feeder := strings.Join(querytest.LabelsAt(g.rows, meter, t), "")
 				return querytest.EnergyRow{Key: feeder + "\x00", Time: point.AlignDown(t, int64(q.Step))}, q.Tests == nil || feeder == "F1"

@@ -39,8 +39,8 @@ type EnergyOracle struct {
 	Grain int64
 	// A row that begins before ColdBelow may have whole summaries in its estimated part.
 	ColdBelow int64
-	// Due, if set, is an hour before the present.
-	Due int64
+	// Present is the cluster's time. Readings are due an hour before it.
+	Present int64
 	// Owns, if set, says which time the reader may see. That too may change only at multiples of Grain.
 	Owns func(meter string, t int64) bool
 
@@ -201,9 +201,9 @@ func (o *EnergyOracle) leave(meter string, a, b reading, from, to int64) {
 	undeclared := o.Kind.Quantity.IsInterval() && o.Hold == 0 && factAt(o.Facts[meter].Intervals, from) == 0
 	if from < to && !undeclared && o.isChosen(meter, from, to) {
 		heard := o.From <= a.time && a.time < o.To || o.From < b.time && b.time < o.To
-		due := o.isChosen(meter, from, min(to, o.Due))
+		due := o.isChosen(meter, from, min(to, o.Present-int64(time.Hour)))
 		o.Uncovered = o.Uncovered || heard && (due || o.From-day <= a.time && b.time < o.To+day)
-		o.mayBeUncovered = o.mayBeUncovered || b.time != never || due || o.Due == 0
+		o.mayBeUncovered = o.mayBeUncovered || b.time != never || due
 	}
 }
 
@@ -276,7 +276,10 @@ func (o *EnergyOracle) Check(a *query.Answer) error {
 		warnings--
 	}
 	for _, remark := range a.Remarks() {
-		if !strings.Contains(remark, "have no reading in the range") {
+		if strings.Contains(remark, "could not be sought") {
+			return fmt.Errorf("the answer warns %q", remark)
+		}
+		if !strings.Contains(remark, "have no reading in the range, so the rows lack them") {
 			continue
 		}
 		if warnings--; slices.ContainsFunc(o.heard, func(meter string) bool { return strings.Contains(remark, fmt.Sprintf("%+q", meter)) }) {
