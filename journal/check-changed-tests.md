@@ -1,12 +1,12 @@
 # A check of the tests that changed since `8f602b28`
 
-A model that wrote none of the changes read each one to an existing test, checker, oracle, planted bug or script, up to `2692da39`.
-It found one oracle eased, and no fault test's load or limit.
+A model that wrote none of the changes read each one to an existing test, checker, oracle, planted bug or script, up to `f5c7ee83`.
+It found one oracle eased, which `6a26a997` mends, and no fault test's load or limit.
 
 | Change | Verdict |
 |---|---|
-| `querytest/energy.go`: a warning is allowed after a meter's last reading, whenever `Due` is unset | **Eased.** Warning of that time is deliberate, but for the last hour. Five of the oracle's six users set no `Due`, so they now accept a false warning for almost any meter whose readings end in the range, and require none. **Mended:** every user now gives the present, and that clause is gone |
-| The same: the warning of meters with no reading is not counted | **Eased a little.** The warning is new. The oracle refuses it for a meter that it has heard, but never requires it. It also passes "could not be sought", which has the same words, with no fault. **Mended in part:** it now refuses that. The tests in `energy_cuts_test.go` require the warning, and the oracle still does not |
+| `querytest/energy.go`: a warning is allowed after a meter's last reading, whenever `Due` is unset | **Eased, and since mended.** Warning of that time is deliberate, but for the last hour. Five of the oracle's six users set no `Due`, so they accepted a false warning for almost any meter whose readings end in the range, and require none. **Mended:** every user now gives the present, and that clause is gone |
+| The same: the warning of meters with no reading is not counted | Deliberate, since the warning is new. The oracle refuses it for a meter that it has heard, but never requires it. It also passed "could not be sought", which now fails it. **Mended in part:** it now refuses that. The tests in `energy_cuts_test.go` require the warning, and the oracle still does not |
 | `querytest`: steps are cut at exchanges, intervals end after their length, a break counts in the row of its step, and a limited reader counts its own readings | Deliberate. Values are compared as closely as before |
 | `editors/check.go`: a cold replace may conflict if a line of the same request, meter and bucket was `too_old` | **Wider, but justified.** Such a bucket is given only in part, which could conflict before too. The `too_old` must itself be justified, and the checks of stored values are unchanged |
 | `editors/clients.go`: a line keeps its `too_old` when the commit refuses its bucket | As strict. That reason is still checked |
@@ -24,4 +24,6 @@ It found one oracle eased, and no fault test's load or limit.
 | The script for a move's note and a power cut upgrades by way of `8f602b28` | As strict in faults, waits and verdict. A direct rolling upgrade from `4c6f07b7` is no longer documented, and the former script holds too if it awaits format 6 |
 | `trial/forgotten_imports_test.go`: tables that only the bucket shows await an operator | Deliberate. They must be refused until then, and both choices are checked |
 | `trial/marks_test.go`: a fixed wait and a look at the members replace the wait for a whole group; two planted bugs have new edits | As strict, with more cases. The edits follow the code |
-| All others | They follow changed signatures, or add fields, imports or hooks |
+| `promql/names_test.go`: a bare `label_replace` of some series is now checked only under `sum by` | Deliberate, and narrower. The manual now gives a series the labels that its expression reads, and not all that it names |
+| `breadth/long.txt` drops the test of a large delete | That test is gone, as above |
+| All others | They follow changed signatures, or add cases, fields, imports or hooks |
