@@ -43,7 +43,7 @@ func TestAPeerThatIsShortOfTimeShowsNoQueue(t *testing.T) {
 
 func TestALittleTimeWillDoForALeaderThatStaysShort(t *testing.T) {
 	in, little := leadSituation{leads: 2}, bid{spare: 12, leads: 2}
-	if little.relieves(in, 70*ms, false) || !little.relieves(in, 70*ms, true) {
+	if little.relieves(in, 70*ms, shortTicks-1) || !little.relieves(in, 70*ms, shortTicks) {
 		t.Error("the length of the shortage makes no difference")
 	}
 }

@@ -102,13 +102,16 @@ type bid struct {
 }
 
 // relieves reports whether a member would help a leader whose callers wait for some time.
-// lasting says that it has been short for shortTicks, so that senders may be falling behind where it cannot see them.
-func (b bid) relieves(in leadSituation, waited time.Duration, lasting bool) bool {
+// Once it has been short for shortTicks, senders may be falling behind where it cannot see them.
+func (b bid) relieves(in leadSituation, waited time.Duration, shortFor int) bool {
 	if waited > stallAfter && in.spare.short() && b.lastResort && !b.wary {
 		return true // The leader is far from keeping up, as on a host that has lost most of its time.
 	}
+	if b.leads >= in.leads && in.spare.short() && shortFor < effectTicks && !b.spare.atEase() && !in.choked {
+		return false // A surge may be filling all nodes, and the member's spare time has yet to show that.
+	}
 	evens, needed := b.leads+1 < in.leads, shortSpare
-	if b.leads >= in.leads && waited <= urgentDelay && !lasting {
+	if b.leads >= in.leads && waited <= urgentDelay && shortFor < shortTicks {
 		needed = ampleSpare
 	}
 	if b.leads > in.leads && !in.spare.short() && !in.choked {

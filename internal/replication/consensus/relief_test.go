@@ -121,3 +121,21 @@ func TestAFollowerGrowsPatientWhileTermsFollowEachOtherClosely(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOnsetOfASurgeMakesTheLeadsNoLessEven(t *testing.T) {
+	in := leadSituation{leads: 2, spare: 8}
+	for _, c := range []struct {
+		bid      bid
+		shortFor int
+		want     bool
+	}{
+		{bid{spare: 24, leads: 2}, effectTicks - 1, false},
+		{bid{spare: 24, leads: 2}, effectTicks, true},
+		{bid{spare: 24, leads: 1}, 1, true},
+		{bid{spare: easySpare, leads: 2}, 1, true},
+	} {
+		if got := c.bid.relieves(in, 370*ms, c.shortFor); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
