@@ -10,9 +10,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
-func TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, local.Config{}, "--fields=kwh")
+// aDayOnTwoFeeders has a meter use 24 kWh on F1, and then 72 on F2. spell puts that day in a query.
+func aDayOnTwoFeeders(t *testing.T) (w *world, spell func(string) string) {
+	w = newWorld(t, local.Config{}, "--fields=kwh")
 	w.command("settings", "--field-kind", "kwh=register")
 	day, stored := time.Now().Truncate(24*time.Hour).Add(-48*time.Hour), points{}
 	for i := range 97 {
@@ -24,8 +24,12 @@ func TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten(t *testing.T) {
 	w.exec("SELECT wattshed_refresh('grid'); SET TimeZone = 'UTC'; CREATE TABLE bills AS SELECT 'a' AS meter, 0::float8 AS kwh; ANALYZE bills")
 	w.exec("CREATE TABLE feeders AS SELECT * FROM (VALUES ('F1', 'Hill', interval '1 day'), ('F2', 'Dale', '1 day')) f (id, name, lasts)")
 	within := fmt.Sprintf("field = 'kwh' AND time >= %s AND time < %s", literal(day), literal(day.Add(24*time.Hour)))
-	spell := strings.NewReplacer("DAY", within+" AND step = '1 day'", "ANY_STEP", within).Replace
+	return w, strings.NewReplacer("DAY", within+" AND step = '1 day'", "ANY_STEP", within).Replace
+}
 
+func TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten(t *testing.T) {
+	t.Parallel()
+	w, spell := aDayOnTwoFeeders(t)
 	for query, want := range map[string]string{
 		"SELECT name, value FROM energy JOIN feeders ON id = feeder WHERE DAY ORDER BY 2":                                                                                                                                           "Hill|24\nDale|72",
 		"SELECT 'all', 0 UNION ALL SELECT feeder, value FROM energy WHERE DAY ORDER BY 2":                                                                                                                                           "all|0\nF1|24\nF2|72",
