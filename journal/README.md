@@ -197,6 +197,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [recall](recall.md) | What should a resent, overtaken or late point cost? |
 | [passes](passes.md) | Which of a point's passes can be made fewer, or smaller? |
 | [cost-at-the-release](cost-at-the-release.md) | Why had writes become dearer, and what does the release cost? |
+| [cost-of-format-6](cost-of-format-6.md) | What do the fixes of format 6 cost a write, and a query of energy? |
 | [outage-gaps](outage-gaps.md) | Where does a store's memory go after an outage? |
 | [per-point](per-point.md) | How does a point get cheap enough for four cores? |
 | [block-codec](block-codec.md) | Which of six coders, and how do blocks merge without decoding? |

@@ -26,4 +26,5 @@ It found one oracle eased, which `6a26a997` mends, and no fault test's load or l
 | `trial/marks_test.go`: a fixed wait and a look at the members replace the wait for a whole group; two planted bugs have new edits | As strict, with more cases. The edits follow the code |
 | `promql/names_test.go`: a bare `label_replace` of some series is now checked only under `sum by` | Deliberate, and narrower. The manual now gives a series the labels that its expression reads, and not all that it names |
 | `breadth/long.txt` drops the test of a large delete | That test is gone, as above |
+| The script for two versions of the exchanges multiplies by 76 hours, where it had 150 | As strict. An old meter's rise is now spread only up to its exchange. It and the script above are in `test/fixed/long` |
 | All others | They follow changed signatures, or add cases, fields, imports or hooks |
