@@ -48,7 +48,7 @@ static RangeTblEntry *table_of(Var *var, Trace trace) {
 	return is_known ? rt_fetch(var->varno, list_nth_node(Query, trace.levels, var->varlevelsup)->rtable) : NULL;
 }
 
-/* The planner works on copies of a statement's tables. Two scans of one table are told apart by their names and the columns that they read. */
+/* The planner works on copies. Two scans of one table are told apart by their names and the columns that they read. */
 static bool is_scanned(RangeTblEntry *table, Source *source) {
 	RangeTblEntry *own = planner_rt_fetch(source->rel->relid, source->root);
 	return table->relid == own->relid && equal(table->eref, own->eref) && bms_equal(table->selectedCols, own->selectedCols);
