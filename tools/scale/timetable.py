@@ -14,6 +14,12 @@ from pathlib import Path
 
 ROLES = {"c": "Control", "s": "Stores", "r": "Routers"}
 WAITS = {
+    "A write: its upload": 'write_stage_duration_seconds_bucket{stage="upload"',
+    "… in the queue": 'write_stage_duration_seconds_bucket{stage="queue"',
+    "… being parsed": 'write_stage_duration_seconds_bucket{stage="parse"',
+    "… at the door": 'write_stage_duration_seconds_bucket{stage="door"',
+    "… until the step": 'write_stage_duration_seconds_bucket{stage="step"',
+    "… until its last call's answer": 'write_stage_duration_seconds_bucket{stage="calls"',
     "A call to a group, at the caller": 'call_duration_seconds_bucket{call="write"',
     "The same, within the store": 'answer_duration_seconds_bucket{call="write"',
     "A sync": "sync_duration_seconds_bucket{",

@@ -86,6 +86,7 @@ func (l *lane) fill(c *call) bool {
 			break
 		}
 		c.parcels = append(c.parcels, p)
+		p.request.passage.sent.Store(int64(c.start))
 		c.points[p.class] += len(p.lines)
 		c.deadline = max(c.deadline, p.request.deadline-callMargin)
 		l.points -= len(p.lines)

@@ -228,6 +228,9 @@ func (d *door) look(now time.Duration) (failover bool) {
 	d.countFull()
 	failover = d.waitsMostlyForSilent(now)
 	d.mu.Unlock()
+	for _, p := range passed {
+		p.first.request.passage.admitted.Store(int64(now))
+	}
 	send(passed)
 	for _, w := range refused {
 		w.refuse(now)

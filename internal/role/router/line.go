@@ -79,7 +79,9 @@ func (l *lane) advanceLine() {
 	for c := range classes {
 		served := 0
 		for ; served < len(l.line[c]) && l.hasCredit(c, allCharged) && !l.fillsStep(); served++ {
-			l.gather(l.line[c][served])
+			p := l.line[c][served]
+			p.request.passage.admitted.Store(int64(l.router.rt.Elapsed()))
+			l.gather(p)
 		}
 		l.line[c] = slices.Delete(l.line[c], 0, served)
 	}

@@ -15,7 +15,8 @@ type request struct {
 	deadline time.Duration
 	write    *Write
 	// holds counts the chains that have no outcome, and one more while points are still being placed.
-	holds atomic.Int32
+	holds   atomic.Int32
+	passage passage
 
 	// These belong to whoever places the points.
 	unit    time.Duration
@@ -36,6 +37,7 @@ func (r *Router) newRequest(w *Write) *request {
 	q := requests.Get().(*request)
 	q.router, q.write = r, w
 	q.deadline, q.unit = w.arrived+AnswerWithin, w.Unit
+	q.passage.queued = r.rt.Elapsed()
 	q.holds.Store(1)
 	return q
 }
@@ -62,6 +64,7 @@ func (q *request) count(lines []uint32, outcomes []byte) {
 func (q *request) release() {
 	if q.holds.Add(-1) == 0 {
 		r, w := q.router, q.write
+		r.Stages.add(w, &q.passage, r.rt.Elapsed())
 		r.answer(w, q.end())
 	}
 }

@@ -58,6 +58,7 @@ type Agent interface {
 type Router struct {
 	// CutOffFor may be set before the first write. It returns how long the node has reached no group.
 	CutOffFor func() time.Duration
+	Stages    Stages
 
 	rt       sched.Runtime
 	agent    Agent

@@ -19,10 +19,10 @@ type Write struct {
 	Prefix string
 	// Memory is what the body takes now, in bytes. Cost is about how long it takes to read, in bytes of lines that take as long.
 	Memory, Cost int64
-	// Unread is for how long its last bytes have waited for the port.
-	Unread time.Duration
-	Sender *Sender
-	Source Source
+	// Upload is the time from its head to its last bytes, and Unread is for how long those have waited for the port.
+	Upload, Unread time.Duration
+	Sender         *Sender
+	Source         Source
 
 	arrived time.Duration // from when its time to answer counts
 	since   time.Duration // when its wait began, which leaves out its own unpacking

@@ -3,6 +3,7 @@ package daemon
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/timing"
@@ -21,5 +22,13 @@ func timeMetrics(m metrics, endpoint *rpc.Endpoint) {
 		times, labels := endpoint.Times(kind), prometheus.Labels{"call": name}
 		m.durations("call", "Time from this node's call to another's answer.", &times.Asked, labels)
 		m.durations("answer", "Time from another node's call to this one's answer.", &times.Answered, labels)
+	}
+}
+
+// stageMetrics shows where a write waits in its router.
+func stageMetrics(m metrics, s *router.Stages) {
+	stages := map[string]*timing.Histogram{"upload": &s.Upload, "queue": &s.Queue, "parse": &s.Parse, "door": &s.Door, "step": &s.Step, "calls": &s.Calls}
+	for name, h := range stages {
+		m.durations("write_stage", "Time that a write spends in one part of its way through this router.", h, prometheus.Labels{"stage": name})
 	}
 }

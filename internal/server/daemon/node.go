@@ -180,6 +180,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		writer.CutOffFor = n.Probe.CutOffFor
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
+		p.collect(func(m metrics) { stageMetrics(m, &writer.Stages) })
 		routes = append(routes, api.ImportRoutes(importer.New(n.Agent))...)
 		routes = slices.Concat(routes, door.writeRoutes(writer, ready), p.queries.Track(api.ReadRoutes(p.readerOf(n))), console.Routes())
 	}

@@ -171,12 +171,13 @@ func (c *counter) Write(p []byte) (int, error) {
 
 // ServeWrite stores the body of a request that net/http has read the head of, and answers as the loop would.
 func ServeWrite(w http.ResponseWriter, r *http.Request, format intake.Format) {
-	c := connOf(r)
+	c, began := connOf(r), elapsed()
 	body, outcome := c.readBody(w, r)
 	if outcome.Stored() {
 		done := make(chan intake.Outcome, 1)
 		c.working.Store(true)
-		c.server.Queue.Offer(&intake.Write{Body: body, Format: format, Sender: &c.sender, WholeAt: c.socket.lastArrival(), Done: func(o intake.Outcome) { done <- o }})
+		c.server.Queue.Offer(&intake.Write{Body: body, Format: format, Sender: &c.sender,
+			BeganAt: began, WholeAt: c.socket.lastArrival(), Done: func(o intake.Outcome) { done <- o }})
 		outcome = <-done
 		c.lentWrites++
 		c.raise(writer)

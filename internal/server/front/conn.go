@@ -180,7 +180,7 @@ func (c *conn) framing() framing {
 }
 
 func (c *conn) submit(r *reader) {
-	c.write.Body, c.write.Format = c.upload.End(), c.head.plain.Format
+	c.write.Body, c.write.Format, c.write.BeganAt = c.upload.End(), c.head.plain.Format, c.began
 	if c.length == chunked {
 		c.write.Bytes = joinChunks(c.write.Bytes)
 	}

@@ -48,8 +48,8 @@ type Write struct {
 	Body
 	Format
 	Sender *router.Sender
-	// WholeAt, if set, is the elapsed time at which the body's last byte reached this machine.
-	WholeAt time.Duration
+	// BeganAt and WholeAt, if set, are the elapsed times at which the head was read, and the body's last byte reached this machine.
+	BeganAt, WholeAt time.Duration
 	// Done gets the outcome, on any goroutine. It must not block.
 	Done func(Outcome)
 
@@ -65,7 +65,7 @@ func (q *Queue) Offer(writes ...*Write) {
 		*s = source{write: w, router: q.router}
 		s.queued.Sender, s.queued.Source, s.queued.Prefix = w.Sender, s, w.Prefix
 		if w.WholeAt != 0 {
-			s.queued.Unread = now - w.WholeAt
+			s.queued.Upload, s.queued.Unread = max(0, w.WholeAt-w.BeganAt), now-w.WholeAt
 		}
 		s.describe(w.JSON || w.Encoding != Identity)
 		if w.Encoding != Identity {
