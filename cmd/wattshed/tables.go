@@ -38,6 +38,7 @@ func addTableFlags(cmd *cobra.Command, columnHelp, replaceHelp string) *tableFil
 	flags.StringVar(&f.csv.decimal, "decimal", "", "the decimal `mark`, . or , if no number in the file shows which")
 	flags.StringToStringVar(&table.Columns, "column", nil, columnHelp)
 	flags.StringSliceVar(&table.Ignore, "ignore", nil, "`names` or positions of columns to leave out")
+	flags.StringVar((*string)(&table.IDSpaces), "id-spaces", "", "keep or drop, if an id has spaces inside its quotes")
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "`name` of the file's encoding, such as windows-1252 or utf-16le")
 	flags.BoolVar(&f.replace, "replace", false, replaceHelp)
 	return f

@@ -62,6 +62,8 @@ func (f *csvFlags) checkSpelling() (err error) {
 	switch order := f.options.DateOrder; {
 	case order != "" && order != csvimport.DayFirst && order != csvimport.MonthFirst && order != csvimport.YearFirst:
 		return fmt.Errorf("--date-order %q is not one of dmy, mdy and ymd", order)
+	case !slices.Contains([]csvimport.Spaces{"", csvimport.KeepSpaces, csvimport.DropSpaces}, f.options.IDSpaces):
+		return fmt.Errorf("--id-spaces %q is neither keep nor drop", f.options.IDSpaces)
 	case f.decimal == "." || f.decimal == ",":
 		f.options.Decimal = f.decimal[0]
 	case f.decimal != "":

@@ -15,3 +15,6 @@ The first attempt knew a rival only by its usual name, and a time of day only by
 **Left.** Exchanges that were declared wrongly stay, since nothing shows which they are. The changelog says how to mend them. Bare digits such as `1430` count as a time only under a heading that suggests one, since `2019` under `built` is a year.
 
 **Cost.** The first 200,000 rows of a table with further columns are cut into cells twice.
+
+**Third attempt.** A reviewer found that `2pm`, `noon` and a column named `Stunde` were still dropped. Beside a bare date, a spoken time now stops the file under any heading, and so does any text under a heading that suggests a time, in some fifteen languages. `labels import` asks about a spoken time too.
+A bare `14` under a heading of another language still passes, since nothing tells it from a house number.

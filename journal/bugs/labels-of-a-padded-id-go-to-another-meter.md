@@ -1,6 +1,6 @@
 # The labels of an id with a space at its end went to another meter
 
-**Found by** the tester of the clients, a model. **Fixed in part.**
+**Found by** the tester of the clients, a model.
 
 ## How it showed
 
@@ -14,15 +14,16 @@ Both `labels import` and the router trimmed each cell after they had unquoted it
 
 The router keeps a quoted id exactly, in labels and exchanges. The commands pass on an id that is written `="m1 "`, which already kept its spaces in a file of readings.
 
-## What stays
+## Second fix
 
-The commands still trim a plain `"m1 "`, as they do in a CSV of readings. Exports of fixed-width columns look like that, and their meters mostly have no such spaces. Keeping the spaces would silently part those labels from their readings, and a refusal would stop files that are read rightly today. Only the cluster's list of meters could tell the two cases apart.
-The script in `test/known` shows it.
+The commands still trimmed a plain `"m1 "`. Exports of fixed-width columns look like that, and their meters mostly have no such spaces, so keeping them would silently part those labels from their readings.
+The file cannot show which is meant, and neither can the cluster, since labels may come before a meter's first reading. So both commands stop at the first such id, and print the command line with `--id-spaces keep` and with `drop`.
+A CSV of readings drops such spaces as before, which the manual says.
 
 ## Tests
 
-`TestAQuotedIDInATableKeepsItsSpaces` in `internal/server/api`, and `TestAnIDThatKeepsItsSpacesIsCopiedInQuotes` in `internal/command/csvimport`.
+`TestAQuotedIDInATableKeepsItsSpaces` in `internal/server/api`, and `TestAnIDThatKeepsItsSpacesIsCopiedInQuotes` and `TestSpacesInsideTheQuotesOfAnIDNeedAChoice` in `internal/command/csvimport`.
 
 ## Cost
 
-A program that posts quoted ids with padding must now trim them.
+A program that posts quoted ids with padding must now trim them, and a script that imports such a file needs `--id-spaces drop`.

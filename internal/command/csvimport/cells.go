@@ -19,11 +19,18 @@ type record struct {
 	cells []string
 	// garbled lists the cells that have text after their closing quote. They keep their quotes.
 	garbled []int
+	// padded has the cells whose quotes hold spaces at either end, with those spaces.
+	padded []paddedCell
 	// opensQuoted is set if the first cell is in quotes.
 	opensQuoted bool
 	// unended is set if the text ends within the row.
 	unended bool
 	err     error
+}
+
+type paddedCell struct {
+	column int
+	text   string
 }
 
 // peekRecord cuts the row that starts at lines ahead into cells, and returns it with the number of
@@ -71,7 +78,10 @@ func split(text string, delimiter byte, cells []string) (row record, closed bool
 			case end < 0:
 				closed = false
 			case strings.TrimSpace(cell[end+1:]) == "":
-				cell = strings.TrimSpace(strings.ReplaceAll(cell[1:end], `""`, `"`))
+				whole := strings.ReplaceAll(cell[1:end], `""`, `"`)
+				if cell = strings.TrimSpace(whole); cell != whole && cell != "" {
+					row.padded = append(row.padded, paddedCell{len(row.cells), whole})
+				}
 				row.opensQuoted = row.opensQuoted || len(row.cells) == 0
 			default:
 				row.garbled = append(row.garbled, len(row.cells))

@@ -32,7 +32,7 @@ func CopyExchanges(out io.Writer, text io.Reader, options Options) error {
 		return err
 	}
 	c.findTimes(options.Columns, options.Ignore)
-	return c.copyRows(labels.ExchangeColumns, c.convert, labels.ErrInvalidExchanges)
+	return c.copyRows(labels.ExchangeColumns, c.header.Meter, c.convert, labels.ErrInvalidExchanges)
 }
 
 // findTimes finds the date that may go with a time of day.

@@ -36,6 +36,35 @@ func (h *header) keepOwnID(text string, cells []string) {
 	}
 }
 
+// Spaces is a choice for the spaces at the ends of a quoted id. They may belong to it, or only fill a column of fixed width.
+type Spaces string
+
+// The choices.
+const (
+	KeepSpaces Spaces = "keep"
+	DropSpaces Spaces = "drop"
+)
+
+// settle applies the choice to a row's id. It returns a *Question if one is needed and none was made.
+func (s Spaces) settle(row record, meter int) error {
+	for _, cell := range row.padded {
+		switch {
+		case cell.column != meter || s == DropSpaces:
+		case s == KeepSpaces:
+			row.cells[meter] = cell.text
+		default:
+			return &Question{
+				Doubt: fmt.Sprintf("line %d: the meter id %.140q has spaces inside its quotes, and is another meter without them.", row.line, cell.text),
+				Answers: []Answer{
+					{"its readings were sent with those spaces", []string{"--id-spaces", string(KeepSpaces)}},
+					{"they were sent without, or as CSV, which drops them", []string{"--id-spaces", string(DropSpaces)}},
+				},
+			}
+		}
+	}
+	return nil
+}
+
 // HasQuotes reports whether an id begins or ends with a quote of any kind.
 func HasQuotes(id string) bool {
 	first, _ := utf8.DecodeRuneInString(id)

@@ -35,7 +35,7 @@ func (c *labelCopy) noteDates(cells []string) {
 		if seen.sure || marks.IsMissing(cell) || labels.Value(cell) == "" {
 			continue
 		}
-		isClock := c.header.From >= 0 && isTimeOfDay(cell) && !strings.Contains(cell, "-") && clockAlone.MatchString(cell)
+		isClock := c.header.From >= 0 && (isTimeOfDay(cell) && !strings.Contains(cell, "-") && clockAlone.MatchString(cell) || spokenClock.MatchString(cell))
 		if !isClock && !c.mayBeDate(cell) {
 			seen.other = true
 			continue

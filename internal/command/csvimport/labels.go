@@ -24,7 +24,7 @@ type labelCopy struct {
 }
 
 // CopyLabels reads a table of labels as people save it, and writes it as the plain CSV that a router takes. Of the options it uses
-// those for times, Decimal, Ignore, Labels, and the Columns "meter", "from" and "zone". Its error names the first rows that it cannot read.
+// those for times, Decimal, Ignore, Labels, IDSpaces, and the Columns "meter", "from" and "zone". Its error names the first rows that it cannot read.
 func CopyLabels(out io.Writer, text io.Reader, options Options) error {
 	c := &labelCopy{tableCopy: newTableCopy(out, text, options)}
 	roles := map[string][]string{"meter": usualNames["meter"], "from": {"from", "valid_from"}}
@@ -41,7 +41,7 @@ func CopyLabels(out io.Writer, text io.Reader, options Options) error {
 		}
 		c.surveyTimes("from", c.header.From, -1, others)
 	}
-	if err := c.copyRows(append([]string{"meter", "from"}, c.header.Names...), c.convert, labels.ErrInvalid); err != nil {
+	if err := c.copyRows(append([]string{"meter", "from"}, c.header.Names...), c.header.Meter, c.convert, labels.ErrInvalid); err != nil {
 		return err
 	}
 	return c.askAboutDates(options.Labels)

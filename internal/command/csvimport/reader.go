@@ -56,6 +56,8 @@ type Options struct {
 	Ignore []string
 	// Labels has the names of columns that are labels, although they hold dates.
 	Labels []string
+	// IDSpaces says what becomes of spaces inside the quotes of an id, in a table about meters.
+	IDSpaces Spaces
 	// Spare is shared by the inputs of one command. It may be nil.
 	Spare *Spare
 }

@@ -116,12 +116,18 @@ func isIgnored(column int, name string, ignore []string) bool {
 // A converter returns the plain cells of a row that is as wide as the header.
 type converter func(cells []string) ([]string, error)
 
-// copyRows writes a header, and then every row. Its error wraps refusal, and names the first rows that it cannot read.
-func (c *tableCopy) copyRows(header []string, convert converter, refusal error) error {
+// copyRows writes a header, and then every row, whose id is in the column meter. Its error is a *Question, or wraps refusal and names
+// the first rows that it cannot read.
+func (c *tableCopy) copyRows(header []string, meter int, convert converter, refusal error) error {
 	_ = c.out.Write(header) // Error reports a failure.
 	for row, n := c.peek(0, nil); !errors.Is(row.err, io.EOF) && len(c.faults) < shownFaults; row, n = c.peek(0, row.cells[:0]) {
 		if row.err != nil && !errors.Is(row.err, errOpenQuote) {
 			return fmt.Errorf("line %d: %w", row.line, row.err)
+		}
+		if !c.isHeader(row) {
+			if err := c.when.judge.options.IDSpaces.settle(row, meter); err != nil {
+				return err
+			}
 		}
 		c.text.skip(n)
 		c.copy(row, convert, len(c.waiting) < mostWaiting)
@@ -135,9 +141,13 @@ func (c *tableCopy) copyRows(header []string, convert converter, refusal error) 
 	return c.out.Error()
 }
 
+func (c *tableCopy) isHeader(row record) bool {
+	return slices.Equal(row.cells[:filled(row.cells)], c.names)
+}
+
 // copy writes a row or notes its fault. If it may wait, a row that cannot be read yet is kept for later.
 func (c *tableCopy) copy(row record, convert converter, mayWait bool) {
-	if row.err == nil && (filled(row.cells) == 0 || slices.Equal(row.cells[:filled(row.cells)], c.names)) {
+	if row.err == nil && (filled(row.cells) == 0 || c.isHeader(row)) {
 		return
 	}
 	var plain []string

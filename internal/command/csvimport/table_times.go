@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/marks"
 )
 
 // rowTimes reads the time of each row of a table about meters, and holds it against the row's other cells as an import of readings does.
@@ -59,10 +61,21 @@ func (t *rowTimes) read(cells []string) (time.Time, error) {
 }
 
 // timeHeading is that of a column whose numbers may be hours or minutes, with or without a mark between them.
-var timeHeading = regexp.MustCompile(`(?i)time|hour|minute|clock|zeit|heure|hora|tijd|hhmm|^(hh|hr|mm|min|ora|uhr|uur|kl)$`)
+var timeHeading = regexp.MustCompile(`(?i)time|hour|minut|clock|zeit|stunde|heure|hor[aá]|orario|tijd|godzin|klok|klock|kello|tidspunkt|hhmm|` +
+	`(^|\PL)(h|hh|hrs?|mm|min|std|or[ae]|uhr|uur|kl|klo|tid|timm?e|tunti|aika|saat|[cč]as|czas|hodina|óra|час|время)($|\PL)`)
 
-// markedClock is a time of day under any heading, though it is not read as one.
-var markedClock = regexp.MustCompile(`(?i)^(T\d\d:?|\d\d? ?h ?)\d\d(\D|$)`)
+// spokenClock is a time of day as people say it, and markedClock any under whatever heading. Neither is read as one.
+var (
+	spokenClock = regexp.MustCompile(`(?i)^(\d\d?([.: ]?\d\d){0,2}\pZ*([ap]\.? ?m|uhr|uur|o.?clock)|(12 ?)?noon|midday|mittags?|midi)\.?$`)
+	markedClock = regexp.MustCompile(`(?i)^((T\d\d:?|\d\d? ?h ?|kl\.? ?)\d\d(\D|$)|([01]?\d|2[0-3]) ?h$|\d{4} ?(h|hrs|Z)$)`)
+)
+
+// mayBeClock reports whether a cell that is no date may have a time of day. Under a heading that suggests one, any text may.
+func mayBeClock(cell, heading string) bool {
+	return isTimeOfDay(cell) && clockAlone.MatchString(cell) || markedClock.MatchString(cell) || spokenClock.MatchString(cell) ||
+		timeHeading.MatchString(heading) && !looksLikeTime(cell) && !marks.IsMissing(cell) && !marks.IsNull(cell) &&
+			(isDigit(cell[0]) || !strings.Contains(strings.ToLower(heading), "zon"))
+}
 
 // checkAlone fails if a column that is left out may have a row's time, or the time of day that it lacks.
 func (t *rowTimes) checkAlone(cells []string) error {
@@ -78,9 +91,7 @@ func (t *rowTimes) checkAlone(cells []string) error {
 			continue
 		}
 		cell := cells[column]
-		isClock := isTimeOfDay(cell) && clockAlone.MatchString(cell) || markedClock.MatchString(cell) ||
-			timeHeading.MatchString(h.names[column]) && !looksLikeTime(cell) && isDigit(cell[0])
-		if isDate && isClock && column != h.date && strings.Trim(withoutMidnight(cell), "0.") != "" {
+		if isDate && column != h.date && mayBeClock(cell, h.names[column]) && strings.Trim(withoutMidnight(cell), "0.") != "" {
 			return t.errClock(cells, column)
 		}
 		if unread == nil && (isDate || !t.chosen) && looksLikeTime(cell) && t.differs(cell, text, own, column) {

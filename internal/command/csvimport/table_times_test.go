@@ -21,6 +21,17 @@ func TestATablesTimeIsHeldAgainstTheRestOfItsRow(t *testing.T) {
 		{"date,Uhr", "2026-10-14,10.02", "", `stands alone in the column "Uhr"`},
 		{"date,hhmm", "2026-10-14,1002", "", `stands alone in the column "hhmm"`},
 		{"date,when", "2026-10-14,10h02", "", `stands alone in the column "when"`},
+		{"date,when", "2026-10-14,2pm", "", `stands alone in the column "when"`},
+		{"date,when", "2026-10-14,2.30 p.m.", "", `stands alone in the column "when"`},
+		{"date,when", "2026-10-14,Noon", "", `stands alone in the column "when"`},
+		{"date,wann", "2026-10-14,14 Uhr", "", `stands alone in the column "wann"`},
+		{"date,quand", "2026-10-14,14h", "", `stands alone in the column "quand"`},
+		{"date,Stunde", "2026-10-14,14", "", `stands alone in the column "Stunde"`},
+		{"date,Wechsel (Std.)", "2026-10-14,14", "", `stands alone in the column "Wechsel (Std.)"`},
+		{"date,godzina", "2026-10-14,14", "", `stands alone in the column "godzina"`},
+		{"at,time", "2026-10-14,half past two", "", `stands alone in the column "time"`},
+		{"at,time", "2026-10-14,N/A", "", midnight},
+		{"at,model,remark", "2026-10-14,AM550,left at noon", "", midnight},
 		{"at,then", "2026-10-14,T10:02", "", `stands alone in the column "then"`},
 		{"at,time", "1791936000,10:02", "", `stands alone in the column "time"`},
 		{"at,time", "1791928800,10:02", "", `stands alone in the column "time"`},
@@ -77,5 +88,12 @@ func TestTheZoneOfALabelsRowMustBearOutItsFrom(t *testing.T) {
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("ignoring %s gives %v", ignore, err)
 		}
+	}
+}
+
+func TestASpokenTimeOfDayBesideAFromIsNoLabel(t *testing.T) {
+	err := CopyLabels(new(strings.Builder), strings.NewReader("meter,from,when,feeder\na,2026-10-14,2pm,F1\n"), Options{Zone: time.UTC})
+	if err == nil || !strings.Contains(err.Error(), `"when" has 2pm`) {
+		t.Errorf("the table gives %v", err)
 	}
 }
