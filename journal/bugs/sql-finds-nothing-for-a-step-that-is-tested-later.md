@@ -13,3 +13,13 @@ A range that had wholly expired also counted as empty with no warning, if it had
 **Test.** `TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten`.
 
 **Cost.** A query that compares the default step must name it.
+
+## A step beside another column
+
+A reviewer, also a model, then got an empty answer from `time + step = time + '1 day'` over a materialized `WITH`. The search followed only what was made of the step alone, so that a mean power, `value / extract(epoch FROM step)`, could be compared. Any second column hid the step.
+
+It now follows whatever is made of the step, and lets through only a number that is also made of a figure. `INTERSECT` and `EXCEPT` count as comparisons.
+
+The opposite mistake was there too. With `step = '1 day'` written, a second test such as `time + step <= now()` was refused in the same `WHERE`, and told to write what it had. Once a filter has chosen the step, any test of it is sound.
+
+Eight queries of the same test fail without this.

@@ -3,13 +3,12 @@
 
 #include "catalog/pg_type.h"
 #include "miscadmin.h"
+#include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
 
 typedef struct Trace {
 	Source *source;
 	Var *column;
-	/* With alone, an expression carries the column only if it is made of nothing else. */
-	bool alone;
 	List *levels; /* the queries around a node, innermost first */
 	/* in_filter is set within a WHERE or an ON, and in_search within one that only asks whether a row has a match. */
 	bool in_filter, in_search;
@@ -78,26 +77,15 @@ static bool var_carries(Var *var, Trace trace) {
 	return query ? output_carries(query, var->varattno, within(trace, up, query)) : var->vartype == trace.column->vartype;
 }
 
-typedef struct Tally {
-	Trace trace;
-	int carrying, others;
-} Tally;
-
-static bool count_vars(Node *node, Tally *tally) {
+static bool has_carrier(Node *node, Trace *trace) {
 	if (node && IsA(node, Var))
-		++*(var_carries((Var *)node, tally->trace) ? &tally->carrying : &tally->others);
-	else if (node && IsA(node, Query)) /* that of a SubLink */
-		tally->carrying += output_carries((Query *)node, 1, within(tally->trace, 0, (Query *)node));
-	else
-		expression_tree_walker(node, count_vars, tally);
-	return false;
+		return var_carries((Var *)node, *trace);
+	if (node && IsA(node, Query)) /* that of a SubLink */
+		return output_carries((Query *)node, 1, within(*trace, 0, (Query *)node));
+	return expression_tree_walker(node, has_carrier, trace);
 }
 
-static bool carries(Node *expression, Trace trace) {
-	Tally tally = {trace, 0, 0};
-	count_vars(expression, &tally);
-	return tally.carrying > 0 && !(trace.alone && tally.others > 0);
-}
+static bool carries(Node *expression, Trace trace) { return has_carrier(expression, &trace); }
 
 /* operands returns what a node compares, or NIL. */
 static List *operands(Node *node) {
@@ -146,11 +134,11 @@ static bool search(Node *node, Search *outer) {
 						  : expression_tree_walker(node, search, &inner));
 }
 
-static bool finds(Source *source, Var *column, bool alone, Judge judge) {
+static bool finds(Source *source, Var *column, Judge judge) {
 	PlannerInfo *outermost = source->root;
 	while (outermost->parent_root)
 		outermost = outermost->parent_root;
-	return search((Node *)outermost->parse, &(Search){{.source = source, .column = column, .alone = alone}, judge});
+	return search((Node *)outermost->parse, &(Search){{.source = source, .column = column}, judge});
 }
 
 static bool is_stored_column(Node *node, Trace trace) {
@@ -158,16 +146,36 @@ static bool is_stored_column(Node *node, Trace trace) {
 	return table && table->rtekind == RTE_RELATION;
 }
 
-/* A filter on the table's own column is for its own scan to judge. */
+/* is_quantity reports whether an expression is a number that is made of a figure, as a mean power is. */
+static bool is_quantity(Node *expression, Trace trace) {
+	bool is_number = TypeCategory(exprType(expression)) == TYPCATEGORY_NUMERIC;
+	for (AttrNumber number = 1; is_number && number <= trace.source->rel->max_attr; number++) {
+		trace.column = trace.source->columns[number].content == HOLDS_FIGURE ? ws_variable(trace.source, number) : NULL;
+		if (trace.column && carries(expression, trace))
+			return true;
+	}
+	return false;
+}
+
+static bool is_tested(Node *operand, Trace trace) {
+	if (trace.in_filter && is_stored_column(operand, trace)) /* That is for its own scan to judge. */
+		return false;
+	return carries(operand, trace) && (IsA(operand, Query) || !is_quantity(operand, trace));
+}
+
 static bool compares(Node *node, Trace trace) {
 	ListCell *cell;
+	bool compares_rows = IsA(node, SetOperationStmt) && ((SetOperationStmt *)node)->op != SETOP_UNION;
+	foreach (cell, compares_rows ? ((SetOperationStmt *)node)->colTypes : NIL)
+		if (output_carries(linitial(trace.levels), foreach_current_index(cell) + 1, trace))
+			return true;
 	foreach (cell, operands(node))
-		if (!(trace.in_filter && is_stored_column(lfirst(cell), trace)) && carries(lfirst(cell), trace))
+		if (is_tested(lfirst(cell), trace))
 			return true;
 	return false;
 }
 
-bool ws_is_compared(Source *source, Var *column) { return finds(source, column, true, compares); }
+bool ws_is_compared(Source *source, Var *column) { return finds(source, column, compares); }
 
 /* pairs_rows reports whether a clause pairs the column with another table's. In a statement that changes a table, only that one counts. */
 static bool pairs_rows(OpExpr *clause, Trace trace) {
@@ -200,4 +208,4 @@ static bool selects(Node *node, Trace trace) {
 	return false;
 }
 
-bool ws_is_selected(Source *source, Var *column) { return finds(source, column, false, selects); }
+bool ws_is_selected(Source *source, Var *column) { return finds(source, column, selects); }

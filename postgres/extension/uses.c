@@ -9,12 +9,12 @@
 
 #define PLACE(number) ((number)-FirstLowInvalidHeapAttributeNumber)
 
-/* check_step refuses a test of the step that does not choose it, since that would silently find only rows of another. */
+/* check_step refuses a test of a step that no filter chose, since that would silently find only rows of another. */
 static void check_step(Source *source, List *filters) {
-	bool is_chosen = false;
 	ListCell *cell;
 	foreach (cell, filters)
-		is_chosen |= ((Filter *)lfirst(cell))->column.content == HOLDS_STEP;
+		if (((Filter *)lfirst(cell))->column.content == HOLDS_STEP)
+			return;
 	List *tested = NIL;
 	foreach (cell, source->local)
 		if (!IsA(lfirst(cell), NullTest)) /* The planner adds those for min and max, and any step passes. */
@@ -25,7 +25,7 @@ static void check_step(Source *source, List *filters) {
 		if (list_member(tested, lfirst(cell)) || ws_is_joined(source, lfirst(cell)))
 			ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("energy takes only one step at a time"),
 				errhint("Write step = '1 hour', with any constant or parameter."));
-		if (!is_chosen && ws_is_compared(source, lfirst(cell)))
+		if (ws_is_compared(source, lfirst(cell)))
 			ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("the step is tested too far from energy to choose its rows"),
 				errhint("Write step = '1 hour', or '15 minutes', in the WHERE of each SELECT that reads energy."));
 	}

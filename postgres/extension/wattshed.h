@@ -166,7 +166,10 @@ extern void ws_find_uses(Source *source, List *filters);
 
 /* traces.c follows one of the source's columns through the whole statement. */
 
-/* ws_is_compared reports whether the column, or what is made of it alone, is compared anywhere but in a filter on the table itself. */
+/*
+ * ws_is_compared reports whether the column, or what is made of it, is compared anywhere but in a filter on the table itself. A figure
+ * that it only scales does not count.
+ */
 extern bool ws_is_compared(Source *source, Var *column);
 
 /* ws_is_selected reports whether the column reaches the result or an aggregate, sets rows apart, or pairs them with another table's. */
