@@ -13,6 +13,7 @@
 #include "catalog/pg_collation.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
+#include "miscadmin.h"
 #include "optimizer/placeholder.h"
 #include "utils/syscache.h"
 
@@ -112,6 +113,7 @@ typedef struct Terms {
 
 /* adds_up reports whether the sum of an expression is that expression of the sums, as with load * price, or a CASE of such products. */
 static bool adds_up(Source *source, Node **place, Terms *terms) {
+	check_stack_depth();
 	Node *e = *place;
 	Content content = IsA(e, Var) ? ws_column(source, e).content : HOLDS_NOTHING;
 	if (content == HOLDS_VALUE || content == HOLDS_SUM || content == HOLDS_FIGURE) {
@@ -133,15 +135,21 @@ static bool adds_up(Source *source, Node **place, Terms *terms) {
 	if (function != F_FLOAT8MUL && function != F_FLOAT8DIV)
 		return is_zero(e);
 	List *operands = ((OpExpr *)e)->args;
-	Terms trial = {0};
-	int side = function == F_FLOAT8MUL && !adds_up(source, (Node **)&linitial(operands), &trial);
+	Terms left = {0};
+	int side = !adds_up(source, (Node **)&linitial(operands), &left);
+	if (side == 0) {
+		terms->places = list_concat(terms->places, left.places);
+		terms->multipliers = list_concat(terms->multipliers, left.multipliers);
+		terms->factors = list_concat(terms->factors, left.factors);
+	} else if (function == F_FLOAT8DIV || !adds_up(source, (Node **)&lsecond(operands), terms))
+		return false;
 	Node **factor = (Node **)&lfirst(list_nth_cell(operands, !side));
 	terms->factors = lappend(terms->factors, *factor);
 	if (IsA(*factor, Const) && !((Const *)*factor)->constisnull && isinf(DatumGetFloat8(((Const *)*factor)->constvalue)))
 		return false;
 	if (function == F_FLOAT8MUL && !IsA(*factor, Const))
 		terms->multipliers = lappend(terms->multipliers, factor);
-	return adds_up(source, (Node **)&lfirst(list_nth_cell(operands, side)), terms);
+	return true;
 }
 
 static bool sums_terms(Source *source, Aggref *aggregate, Terms *terms) {

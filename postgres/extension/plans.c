@@ -6,8 +6,13 @@
 #include "optimizer/restrictinfo.h"
 #include "optimizer/tlist.h"
 #include "parser/parsetree.h"
-#include "rewrite/rewriteManip.h"
 #include "utils/ruleutils.h"
+
+/* make_lone makes a column one of the only table, also if the query named it through a join. */
+static void make_lone(Var *column) {
+	column->varno = column->varnosyn = 1;
+	column->varattnosyn = column->varattno;
+}
 
 /* spell_clauses returns the clauses as SQL. Of one that needs the rest of the plan, it names the columns. */
 static char *spell_clauses(Source *source, Oid relation, List *clauses) {
@@ -17,7 +22,8 @@ static char *spell_clauses(Source *source, Oid relation, List *clauses) {
 		Node *clause = copyObject(lfirst(cell));
 		appendStringInfoString(words, words->len ? " AND " : "");
 		if (!ws_needs_plan(clause, source->rel->relids)) {
-			ChangeVarNodes(clause, source->rel->relid, 1, 0);
+			foreach (var, pull_var_clause(clause, 0))
+				make_lone(lfirst(var));
 			appendStringInfoString(words, deparse_expression(clause, deparse_context_for(get_rel_name(relation), relation), false, false));
 			continue;
 		}

@@ -33,7 +33,7 @@ typedef struct TableScan {
 	MemoryContextCallback unlinker;
 } TableScan;
 
-/* The scans of one query share its budget of rows. */
+/* The scans are listed so that an error can name the largest of its query. */
 static dlist_head scans = DLIST_STATIC_INIT(scans);
 
 static void unlink_scan(void *scan) { dlist_delete(&((TableScan *)scan)->link); }
@@ -110,19 +110,14 @@ static void open_scan(ForeignScanState *node) {
 	scan->state = READING;
 }
 
-static void check_budget(TableScan *scan) {
-	int64 fetched = 0;
+static void refuse_rows(TableScan *scan) {
 	TableScan *largest = scan;
 	dlist_iter each;
 	dlist_foreach(each, &scans) {
 		TableScan *other = dlist_container(TableScan, link, each.cur);
-		if (other->query != scan->query)
-			continue;
-		fetched += other->rows_fetched;
-		largest = other->rows_fetched > largest->rows_fetched ? other : largest;
+		if (other->query == scan->query && other->rows_fetched > largest->rows_fetched)
+			largest = other;
 	}
-	if (ws_max_rows == 0 || fetched <= ws_max_rows)
-		return;
 	const char *table = ws_table_names[intVal(plan_item(largest, PLAN_TABLE))], *unpushed = strVal(plan_item(largest, PLAN_UNPUSHED));
 	ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED),
 		unpushed[0] ? errmsg("the query reads over %.0f rows, because the cluster cannot apply %s to %s", ws_max_rows, unpushed, table)
@@ -144,7 +139,8 @@ static bool fetch_batch(ForeignScanState *node) {
 	scan->next = scan->stream->words;
 	scan->rows_left = scan->stream->rows;
 	scan->rows_fetched += scan->stream->rows;
-	check_budget(scan);
+	if (!ws_spend_rows(scan->query, scan->stream->rows))
+		refuse_rows(scan);
 	MemoryContextReset(scan->batch_memory);
 	for (int i = 0; i < scan->output_count; i++)
 		scan->outputs[i].word = NULL_WORD;

@@ -252,6 +252,10 @@ extern void ws_close(Stream *stream);
 extern void ws_note_source(void);
 extern void ws_prepared_init(void);
 
+/* ws_spend_rows counts rows that a query has fetched, and reports whether its statement is still within ws_max_rows. See budget.c. */
+extern bool ws_spend_rows(EState *query, int64 rows);
+extern void ws_budget_init(void);
+
 /* ws_guard_init defines wattshed.confined. See guard.c. */
 extern void ws_guard_init(void);
 

@@ -25,6 +25,7 @@ void _PG_init(void) {
 		PGC_BACKEND, GUC_NO_SHOW_ALL | GUC_SUPERUSER_ONLY, NULL, NULL, NULL);
 	DefineCustomRealVariable("wattshed.max_rows", "The most rows that one query may fetch from the cluster.", "0 stands for no limit.",
 		&ws_max_rows, 1e8, 0, 1e18, PGC_SUSET, 0, NULL, NULL, NULL);
+	ws_budget_init();
 	ws_guard_init();
 	ws_prepared_init();
 }

@@ -76,6 +76,12 @@ func TestExplainShowsWhatIsPushed(t *testing.T) {
 		"Stores send: merged rows: time, label feeder, mean_state load", "Stores keep apart: each day", "Filter: (readings.feeder <> 'F2'::text)",
 		"Stores filter: (meter ~~ 'a%'::text", `("time" > (now() - '1 day'::interval))`)
 	w.expectPlan("SELECT stddev(load) FROM readings", "Stores send: single rows: value load")
+	product := "SELECT sum(2 * load" + strings.Repeat(" * 1", 100) + ") FROM readings"
+	w.expectPlan(product, "merged rows")
+	w.expect(product, "1680")
+	aliased := "SELECT count(*) FROM (readings JOIN labels USING (meter)) AS j WHERE upper(meter) = 'A' AND time >= " + literal(hot)
+	w.expectPlan(aliased, `Stores filter: ("time" >=`)
+	w.expect(aliased, "20")
 
 	w.exec(`CREATE TABLE customers AS SELECT n::text AS meter, n FROM generate_series(1, 5000) n; INSERT INTO customers VALUES ('a', 0);
 		CREATE UNIQUE INDEX ON customers (n); ANALYZE customers`)
@@ -111,6 +117,15 @@ func TestTheBudgetOfRowsNamesTheFilterThatWasNotPushed(t *testing.T) {
 	w.expect("SELECT count(*) FROM (SELECT * FROM readings WHERE meter = 'a' AND"+since+" OFFSET 0) r", "20")
 	w.expect("SELECT count(*) FROM readings", "80")
 	w.expectError("SELECT * FROM readings WHERE meter = 'a' AND"+since+" UNION ALL SELECT * FROM readings WHERE meter = 'b' AND"+since, "over 30 rows")
+	// The queries that a statement's functions run count towards it. A cursor keeps its count from fetch to fetch.
+	const inner = "SELECT count(query_to_xml(%s || repeat(' ', i), true, false, '')) FROM generate_series(1, %d) i"
+	ofA := "SELECT * FROM readings WHERE meter = 'a' AND" + since
+	w.expectError(fmt.Sprintf(inner, quote(ofA), 2), "over 30 rows")
+	w.expect(fmt.Sprintf(inner+"; "+inner, quote(ofA), 1, quote(ofA), 1), "1")
+	w.exec("BEGIN; DECLARE twice CURSOR FOR " + ofA + " UNION ALL " + ofA + "; FETCH 20 twice")
+	w.exec(ofA)
+	w.expectError("FETCH 1 twice", "over 30 rows")
+	w.exec("ROLLBACK")
 	w.exec("CREATE ROLE budgeted; SET ROLE budgeted")
 	w.expectError("SET wattshed.max_rows = 0", "permission denied")
 }
