@@ -14,6 +14,9 @@ Control waits until most stores of each group know of such a change, but no stor
 
 From cluster format 6 a call names its rules, and has only parcels that were read by them. The leader takes it if its own rules store those lines alike. Otherwise it treats the call as it does one with an unknown field: it waits for a newer view, since it may be the one that is behind, and then answers `scheme_unsure`.
 
+A router that had missed the rise to format 6 named no rules at first, and leaders took its writes, as a tester found. A leader at format 6 now refuses such a call, and the router sends it again with its rules at once.
+That is safe, since every node runs a program that reads them by then. It needs no state, and costs such a router a second sending of each call until it has a newer view.
+
 ## Considered first
 
 - A check in the router alone. A busy router never rests and so never asks, and a parcel can wait out a cut after any check.
@@ -22,9 +25,9 @@ From cluster format 6 a call names its rules, and has only parcels that were rea
 
 ## Tests
 
-`TestARouterThatWritesByADetourStoresNothingByFormerRules` in `internal/sim/trial`, which fails without the leader's check, and `TestRulesAdmitOnlyWhatTheyWouldHaveStoredAlike` in `internal/data/cluster`.
+`TestARouterThatWritesByADetourStoresNothingByFormerRules` and `TestARouterThatMissedTheRiseOfTheFormatStoresNothingByFormerRules` in `internal/sim/trial`, which fail without the leader's check, and `TestRulesAdmitOnlyWhatTheyWouldHaveStoredAlike` in `internal/data/cluster`.
 
 ## Cost
 
 About 20 bytes and one comparison for each call, and nothing for each point. Long lists of tags or measurements add their own length to each call. Writes that are under way during a harmful change are answered `scheme_unsure` after 0.7 s, and so are all those of a router that has missed it, until it hears.
-A router whose view is still of format 5 names no rules. Values that landed in the wrong field cannot be told from others, and stay.
+Values that landed in the wrong field cannot be told from others, and stay.

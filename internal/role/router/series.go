@@ -70,19 +70,15 @@ func (r *Router) settingsOf(view *cluster.View) *cluster.Settings {
 // so its calls name them, for the leaders to judge.
 type rules struct {
 	cluster.Series
-	named []byte // nil under a format whose calls name none
+	named []byte
 }
 
 // rulesOf returns the same pointer for as long as the rules stay the same.
-func (r *Router) rulesOf(settings *cluster.Settings, format cluster.Format) *rules {
-	names := format >= cluster.FormatNamedRules
-	if last := r.series.lastRules.Load(); last != nil && last.SameRules(&settings.Series) && names == (last.named != nil) {
+func (r *Router) rulesOf(settings *cluster.Settings) *rules {
+	if last := r.series.lastRules.Load(); last != nil && last.SameRules(&settings.Series) {
 		return last
 	}
-	next := &rules{Series: settings.Series}
-	if names {
-		next.named = next.AppendRules(nil)
-	}
+	next := &rules{Series: settings.Series, named: settings.AppendRules(nil)}
 	r.series.lastRules.Store(next)
 	return next
 }

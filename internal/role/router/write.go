@@ -170,7 +170,7 @@ func (r *Router) parse(w *Write) {
 	q := r.newRequest(w)
 	p := q.newPass()
 	lines, settings := &p.parser, r.settingsOf(p.view)
-	q.readBy = r.rulesOf(settings, p.view.Format)
+	q.readBy = r.rulesOf(settings)
 	for lines.Reset(w.Lines, w.Unit, settings); lines.Next(); q.points++ {
 		if lines.Fault != 0 {
 			q.refuseInvalid(lines, settings)

@@ -270,6 +270,8 @@ func (w *write) checkSettings(view *cluster.View) error {
 	switch {
 	case w.points.Width() > len(view.Settings.Fields):
 		return errNewField
+	case w.rules == nil && view.Format >= cluster.FormatNamedRules:
+		return groupcall.ErrUnnamedRules
 	case w.rules != nil && !view.Settings.Admits(w.rules):
 		return errRules
 	}

@@ -10,6 +10,15 @@ import (
 )
 
 func TestARouterThatWritesByADetourStoresNothingByFormerRules(t *testing.T) {
+	checkFormerRules(t, cluster.NewestFormat)
+}
+
+func TestARouterThatMissedTheRiseOfTheFormatStoresNothingByFormerRules(t *testing.T) {
+	checkFormerRules(t, cluster.FormatNamedRules-1)
+}
+
+// checkFormerRules cuts a router off while its view has some format.
+func checkFormerRules(t *testing.T, format cluster.Format) {
 	inPoster(t, time.Hour, "", func(p *poster) {
 		others, far := p.hosts, p.addHost("", cluster.Router)
 		p.addHost("", cluster.Router)
@@ -27,6 +36,7 @@ func TestARouterThatWritesByADetourStoresNothingByFormerRules(t *testing.T) {
 		}
 		(&trial{site: p.site}).sever([]*host{far}, others)
 		p.Sleep(time.Second)
+		far.node.Agent.View().Format = format
 		p.must(p.configure(func(s *cluster.Settings) { s.IgnoreTags = cluster.Names{"phase", "host"} }))
 		p.await("writing by rules that are only stricter", time.Minute, func() error {
 			if outcome := offer(); outcome != point.Stored {
