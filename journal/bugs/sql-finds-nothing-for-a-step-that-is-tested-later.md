@@ -22,4 +22,4 @@ It now follows whatever is made of the step, and lets through only a number that
 
 The opposite mistake was there too. With `step = '1 day'` written, a second test such as `time + step <= now()` was refused in the same `WHERE`, and told to write what it had. Once a filter has chosen the step, any test of it is sound.
 
-Eight queries of the same test fail without this.
+The refusals are now in `TestAStepThatNoFilterChoseCannotBeTested`, where seven queries fail without this.

@@ -88,6 +88,11 @@ func TestTheRowsOfEnergyDoNotDependOnHowAQueryIsWritten(t *testing.T) {
 	} {
 		w.expectError(spell(query), "changes within a step", "name the columns")
 	}
+}
+
+func TestAStepThatNoFilterChoseCannotBeTested(t *testing.T) {
+	t.Parallel()
+	w, spell := aDayOnTwoFeeders(t)
 	for _, query := range []string{
 		"SELECT value FROM (SELECT step, value, rank() OVER (ORDER BY value) FROM energy WHERE ANY_STEP) e WHERE step = '1 day'",
 		"WITH e AS (SELECT * FROM energy WHERE ANY_STEP) SELECT (SELECT sum(value) FROM e WHERE step = '1 day'), (SELECT max(value) FROM e)",
