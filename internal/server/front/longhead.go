@@ -16,6 +16,7 @@ const headByteCost, headLineCost = 4, 128
 type longHead struct {
 	mu            sync.Mutex
 	whole         bool // the head has been read, so what follows is a body
+	closed        bool // the connection is, though a read may still return bytes
 	cost, granted int
 	release       func()
 }
@@ -36,7 +37,7 @@ func (h *longHead) count(c *conn, text []byte) {
 	release := c.reserve(c.server.Heads, granted)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.cost == 0 { // the connection has ended meanwhile
+	if h.closed || h.cost == 0 { // the connection or the request has ended meanwhile
 		release()
 		return
 	}
@@ -57,7 +58,15 @@ func (h *longHead) finished() bool {
 	return h.whole
 }
 
-// end gives the grant back, because net/http is done with the request or with the connection.
+// close gives the grant back, and any that comes later.
+func (h *longHead) close() {
+	h.mu.Lock()
+	h.closed = true
+	h.mu.Unlock()
+	h.end()
+}
+
+// end gives the grant back, because net/http is done with the request.
 func (h *longHead) end() {
 	h.mu.Lock()
 	defer h.mu.Unlock()

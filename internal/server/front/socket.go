@@ -182,7 +182,7 @@ func (s *socket) Close() error {
 		} else if s.fd >= 0 {
 			unix.Close(s.fd)
 		}
-		s.owner.longHead.end()
+		s.owner.longHead.close()
 		s.owner.server.places.leave(s.owner)
 	})
 	return nil
