@@ -75,3 +75,16 @@ The simulator's 550 directed tests run one at a time, since each takes over `cry
 
 `TestColdDataLeavesTheDisksOfRestingReplicasOnTime` runs at a tenth of the ages, and allows 13 s. The replicas that apply the log drop a point after 9.5 s. The resting one
 copies a checkpoint at most once a second, and takes 10.3 to 11 s. With five clusters on one core and a busy disk it took 13 to 17.8 s. The limit stays, and the test now runs before its package's other clusters start.
+
+## Tests of the port that timed the machine
+
+`TestStalledUploadsGiveUpTheirMemory` got a 503 for its 100,000 lines under the race detector. The upload had got its memory, but the router could not parse it within a write's 3.5 s.
+Beside 8 busy loops on 4 cores it failed 2 runs of 2. Other tests of that rig send 50,000 and a million lines.
+
+| Option | Verdict |
+|---|---|
+| Fill the body with a comment | Mends one test, and leaves the others to chance |
+| Run the rig's router on a clock that is 15 times as slow | Chosen: 4 runs of 4 beside the same loops. The port's limits keep to the real clock, and so does the time that a request lies unread. The one test of the deadline keeps the real clock |
+
+`TestStalledLongHeadsGiveUpTheirMemory` sent its good head while the port was still reading the others, which could then take its memory or outwait it. It now waits until they have stalled,
+and its good head is as large as theirs.

@@ -257,18 +257,24 @@ func TestStalledUploadsGiveUpTheirMemory(t *testing.T) {
 func TestStalledLongHeadsGiveUpTheirMemory(t *testing.T) {
 	r := newWriteRig(t, portKind{loop: true})
 	const stalled = 60
-	long := "GET /ping?" + strings.Repeat("meter=m&", 20_000)
-	longer := long + " HTTP/1.1\r\n" + strings.Repeat("X: y\r\n", 60_000)
+	long := "GET /ping?" + strings.Repeat("meter=m&", 20_000) + " HTTP/1.1\r\n" + strings.Repeat("X: y\r\n", 60_000)
 	for range stalled {
 		w := r.dial()
 		defer w.Close()
-		go io.WriteString(w, longer) //nolint:errcheck // the server may end the connection
+		go io.WriteString(w, long) //nolint:errcheck // the server may end the connection
 	}
-	r.await("some to be closed", func() bool {
+	r.await("memory to run out", func() bool { return r.server.Heads.Granted() > 60<<20 })
+	// While the port still reads these heads they have not stalled, and may take the memory of any other that waits.
+	const settled = 3 * time.Second // longer than a head waits for memory
+	granted, changedAt := 0, time.Now()
+	r.await("some to be closed, and the rest to stall", func() bool {
+		if now := r.server.Heads.Granted(); now != granted {
+			granted, changedAt = now, time.Now()
+		}
 		all, _ := r.server.Connections()
-		return r.server.Heads.Granted() > 60<<20 && all < stalled-20
+		return all < stalled-20 && time.Since(changedAt) > settled
 	})
 	w := r.dial()
-	w.send(long + " HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	w.send(long + "Host: localhost\r\n\r\n")
 	w.expect(http.StatusNoContent, "")
 }

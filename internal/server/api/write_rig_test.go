@@ -62,15 +62,37 @@ var testCertificates = sync.OnceValue(func() []tls.Certificate {
 	return server.TLS.Certificates
 })
 
+// unhurried is a runtime whose time passes slowness times as slowly. A router on it has most of patience to answer a write, so
+// the answer does not depend on how fast the machine parses. The port's own limits keep to the real clock.
+type unhurried struct{ sched.Real }
+
+const slowness = 15
+
+func (u unhurried) Elapsed() time.Duration  { return u.Real.Elapsed() / slowness }
+func (u unhurried) NewSignal() sched.Signal { return unhurriedSignal{u.Real.NewSignal()} }
+
+type unhurriedSignal struct{ sched.Signal }
+
+func (s unhurriedSignal) Wait(timeout time.Duration) bool {
+	if timeout < sched.Forever/slowness {
+		timeout *= slowness
+	}
+	return s.Signal.Wait(timeout)
+}
+
 func newWriteRig(t testing.TB, kind portKind, adjust ...func(*front.Config)) *writeRig {
-	r := &writeRig{portKind: kind, t: t, cluster: routertest.New(sched.Real{}, 2, "m"), registry: prometheus.NewRegistry(), now: time.Now()}
+	return newWriteRigOn(t, unhurried{}, kind, adjust...)
+}
+
+func newWriteRigOn(t testing.TB, rt sched.Runtime, kind portKind, adjust ...func(*front.Config)) *writeRig {
+	r := &writeRig{portKind: kind, t: t, cluster: routertest.New(rt, 2, "m"), registry: prometheus.NewRegistry(), now: time.Now()}
 	guard := &auth.Guard{LoopbackOnly: true, Credentials: &auth.Credentials{}, Tokens: func(hash auth.Hash) (auth.Grant, bool) {
 		if r.revocations.Load() > 0 {
 			return auth.Grant{}, true
 		}
 		return map[auth.Hash]auth.Grant{auth.HashToken("writer"): {Rights: auth.Rights(auth.Write)}, auth.HashToken("reader"): {Rights: auth.Rights(auth.Read)}}[hash], true
 	}}
-	queue := intake.NewQueue(router.New(sched.Real{}, r.cluster, 2, admit.NewMemory(sched.Real{}, 0, false, true).Writes), 2)
+	queue := intake.NewQueue(router.New(rt, r.cluster, 2, admit.NewMemory(rt, 0, false, true).Writes), 2)
 	handler := NewHandler(WriteRoutes(queue, func() error { return nil }), guard, r.registry)
 	config := front.Config{
 		HTTP:   &http.Server{Handler: handler, MaxHeaderBytes: 1 << 20, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelWarn)},

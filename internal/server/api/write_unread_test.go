@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/front"
 )
 
@@ -26,7 +27,7 @@ func TestTheTimeToAnswerRunsWhileARequestLiesInTheKernel(t *testing.T) {
 					time.Sleep(unread)
 				}
 			}
-			r := newWriteRig(t, portKind{loop: loop}, func(config *front.Config) {
+			r := newWriteRigOn(t, sched.Real{}, portKind{loop: loop}, func(config *front.Config) {
 				config.HTTP.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
 					stall()
 					return ctx
