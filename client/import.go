@@ -62,7 +62,8 @@ type RefusedSpan struct {
 }
 
 // BeginImport puts an import on record, and returns its number. Its points may be of any retained age. If replace is set they also take
-// the place of stored values, and any unfinished replace ends. The same requestID gets the same edit, and an empty one a new edit.
+// the place of stored values, and this token's unfinished replace ends. Another token's is waited for. The same requestID gets the same
+// edit, and an empty one a new edit.
 func (c *Client) BeginImport(ctx context.Context, requestID string, replace bool) (edit uint64, err error) {
 	return c.Begin(ctx, Importing{RequestID: requestID, Replace: replace})
 }

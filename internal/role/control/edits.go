@@ -37,7 +37,7 @@ func (e editor) begin(ticket cluster.Ticket, req cluster.EditRequest) (number ui
 			return errNotFormed
 		}
 		if !slices.ContainsFunc(d.view.Edits.Records, func(earlier cluster.Edit) bool { return earlier.RequestID == req.RequestID }) {
-			if err := cmp.Or(admitEdit(d.view, ticket, req.Kind), checkOrdersKnown(d.view)); err != nil {
+			if err := cmp.Or(admitEdit(d.view, ticket, req.Kind), checkOrdersKnown(d.view), e.editActivity.Admit(d.view, &req, e.rt.Elapsed())); err != nil {
 				return err
 			}
 			if req.Kind == cluster.EditDelete && req.From < req.To {
