@@ -36,6 +36,9 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"one that is robbed":               {in: leadSituation{preferred: true, ready: true, robbed: true}, at: never},
 		"one that was short, and would be": {state: contender{cause: shortOfTime}, in: leadSituation{preferred: true, ready: true}, at: never},
 		"the same beside a starved leader": {state: contender{cause: shortOfTime}, in: leadSituation{preferred: true, ready: true, starved: true}, move: ask, at: claimTicks},
+		"a robbed one, for maintenance":    {in: leadSituation{preferred: true, ready: true, robbed: true, leaders: easySpare, vacating: true}, move: ask, at: claimTicks},
+		"one that was short, for that":     {state: contender{cause: shortOfTime, claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true, vacating: true}, move: ask, at: claimTicks},
+		"one that has failed, for that":    {state: contender{cause: failing, claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true, vacating: true}, move: ask, at: firstProbation},
 		"one that is not ready":            {in: leadSituation{preferred: true}, at: never},
 		"one that is not preferred":        {in: leadSituation{ready: true}, at: never},
 

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 func (t *trial) retire(h *host) {
@@ -32,6 +34,36 @@ func TestMaintenanceIsRefusedToARetiringStoreWhoseVoteIsNeeded(test *testing.T) 
 		})
 		if rpc.CodeOf(err) != rpc.Conflict {
 			t.Fail(fmt.Errorf("the answer is %w", err))
+		}
+	})
+}
+
+func TestAStoreInMaintenanceLeadsNothingThoughAllOthersAreRobbed(test *testing.T) {
+	eachSeed(test, breadth.Of[uint64](1, 3), controlApart(3), func(t *trial) {
+		var longest time.Duration
+		var refusals int
+		t.Go(func() { t.probe(&longest, &refusals) })
+		excused, router := pick(t.World, t.with(cluster.Store)...), t.with(cluster.Router)[0]
+		for _, h := range t.with(cluster.Store) {
+			if h != excused {
+				h.cpu, h.stolen = 0.6, 0.4
+			}
+		}
+		leads := func() bool {
+			return slices.ContainsFunc(excused.node.Host.Replicas(), func(r *consensus.Replica) bool { return r.Leads() != 0 })
+		}
+		if t.Sleep(12 * time.Second); !leads() {
+			t.Fail(errors.New("it leads nothing to begin with"))
+		}
+		t.check(router.Name, t.ask(router, func() error {
+			_, err := router.node.Agent.Maintain(cluster.MaintenanceRequest{Nodes: []string{excused.Name}, For: time.Hour})
+			return err
+		}))
+		t.Sleep(10 * time.Second)
+		for range 100 {
+			if t.Sleep(200 * time.Millisecond); leads() || refusals > 0 {
+				t.Fail(fmt.Errorf("it leads: %v; %d refusals", leads(), refusals))
+			}
 		}
 	})
 }
