@@ -53,4 +53,5 @@ Batches gave their series by labels, where the fold assumed the order of meters.
 
 `TestTiesAreBrokenAlikeHoweverAQueryIsEvaluated` fails on every run without it. The randomized test now lets Prometheus give either zero in any quantile, and where one meter has several series, since Prometheus then follows its storage's order.
 In return it demands the same sign from all three ways of evaluation, which it did not before. Fresh seeds then found that the router's fold of an ungrouped `min` had no meter to go by, since it makes no labels for that.
-A `topk` whose count is not a constant still takes any of the series that tie.
+
+A `topk` whose count is computed took any of the series that tie, since the function around the operand lacked the count. It cannot evaluate the count again, because the engine uses up a subquery as it evaluates it. Nor can the aggregation get a huge count instead, since the engine makes room for that many in each group. So a second function notes the count of each step as the engine evaluates it. Three expressions of the same test fail without that.

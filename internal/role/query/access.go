@@ -99,7 +99,13 @@ func (s *survey) ownTime(history []labels.Row, within point.Span) iter.Seq[point
 	}
 }
 
-// ownNewest takes the place of chosen for a survey of newest rows that clipsStays. The source has one row for each meter.
+// seeksOwnNewest reports whether a meter's newest row may be another's, so that an earlier one must be sought.
+func (r *request) seeksOwnNewest() bool {
+	s := r.survey
+	return r.op == opNewest && s != nil && (s.clipsStays() || len(s.own) > 0 && s.moment == throughout && s.report == noReport)
+}
+
+// ownNewest takes the place of chosen for a request that seeksOwnNewest. The source has one row for each meter.
 func (p *pager) ownNewest(source cursor) cursor {
 	roll, failure := p.openRoll()
 	return func() (*Rows, error) {
@@ -114,7 +120,7 @@ func (p *pager) ownNewest(source cursor) cursor {
 				continue
 			}
 			if row, failure = p.newestWithin(roll, row); row != nil {
-				return p.keyed(row, roll.stays[0].key), nil
+				return p.keyed(row, cmp.Or(roll.stayAfter(row.Times[0]), &roll.stays[0]).key), nil
 			}
 		}
 		return nil, failure

@@ -35,10 +35,10 @@ func (r *Reader) newSurvey(ctx context.Context, q *plan.Plan, p program, deadlin
 	s, view := new(*cmp.Or(p.survey, &survey{})), r.agent.View()
 	switch {
 	case s.moment.isFixed():
-	case p.op == opNewest && s.report != reportOfWindows:
-		s.moment = atEnd
 	case q.Throughout:
 		s.moment = throughout
+	case p.op == opNewest && s.report != reportOfWindows:
+		s.moment = atEnd
 	}
 	if s.at = min(cmp.Or(s.labelsBefore, q.To)-1, r.nowOf(ctx)); s.report == reportOfEnergy {
 		s.at = s.terms.Due
@@ -167,6 +167,19 @@ func (a *Answer) fitSurvey(req *request) {
 		a.fitEnergy(req)
 		a.gatherEnergy(&s)
 	}
+}
+
+// Switched returns those of some meters, which must be in order, whose labels may change within the answer's range. It has none if
+// the answer involves no label, and all if the answer's version of the labels cannot be listed any more.
+func (a *Answer) Switched(meters []string) []string {
+	s := a.program.survey
+	if s == nil || s.labels.Object == "" {
+		return nil
+	}
+	stretches, err := labelling.OwnTime(a.reader.agent, plan.Access{}, meters, s.labels.Number)
+	return slices.DeleteFunc(slices.Clone(meters), func(meter string) bool {
+		return err == nil && !slices.ContainsFunc(stretches[meter], func(of point.Span) bool { return a.From < of.From && of.From < a.To })
+	})
 }
 
 // LabelValues yields the values of an answer's By labels, which its rows have in the place of a meter, or in their Labels.

@@ -178,7 +178,7 @@ func (p *pager) chosen(source cursor) cursor {
 	if p.req.survey == nil || p.req.survey.unheard {
 		return source
 	}
-	if p.req.op == opNewest && p.req.survey.clipsStays() {
+	if p.req.seeksOwnNewest() {
 		return p.ownNewest(newest(source))
 	}
 	roll, err := p.openRoll()

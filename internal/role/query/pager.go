@@ -299,7 +299,7 @@ func (p *pager) cleanBreak(meter []byte) int64 {
 	switch {
 	case string(meter) != string(p.meter):
 		return p.req.sel.From
-	case p.req.survey.keepsMetersWhole():
+	case p.req.survey.keepsMetersWhole(), p.req.seeksOwnNewest():
 		return math.MaxInt64
 	case p.req.sieve.test != keepAll && p.overdrawn < p.req.work/256:
 		// A meter that is cut cannot be sifted.

@@ -37,11 +37,17 @@ var namedExpression = regexp.MustCompile(`(?s)^\s*([a-zA-Z_:][\w:]*)\s*=([^=~].*
 type scrape struct {
 	families map[string]*dto.MetricFamily
 	// seen has the value of each series, by its name and labels.
-	seen     map[string]float64
+	seen     map[string]scraped
 	warnings []string
 	// hold has the bytes that they take.
 	hold  *query.Hold
 	bytes int
+}
+
+// scraped is the value of a series. isLast is set if that is the last sample of the stored series of the same name.
+type scraped struct {
+	value  float64
+	isLast bool
 }
 
 var errLargeScrape = rpc.Errorf(rpc.Invalid, "the scrape needs more than its memory; keep the series beyond a threshold, or give them fewer labels")
@@ -56,7 +62,7 @@ func (p *promAPI) federate(w http.ResponseWriter, r *http.Request, f *readForm) 
 		return f.err
 	}
 	return p.reader.Afford(f.ctx, func(ctx context.Context) error {
-		s := scrape{families: map[string]*dto.MetricFamily{}, seen: map[string]float64{}, warnings: slices.Clone(warnings), hold: query.NewHold(ctx)}
+		s := scrape{families: map[string]*dto.MetricFamily{}, seen: map[string]scraped{}, warnings: slices.Clone(warnings), hold: query.NewHold(ctx)}
 		if err := s.gather(ctx, p.engine, request, f.values["match[]"]); err != nil {
 			return err
 		}
@@ -73,17 +79,17 @@ func (s *scrape) gather(ctx context.Context, engine *promql.Engine, request prom
 			name, request.Expr = parts[1], parts[2]
 		}
 		err := engine.Evaluate(ctx, request, func(result parser.Value, notes promql.Notes) {
-			s.warnings, refusal = append(s.warnings, notes.Warnings...), s.addResult(name, result)
+			s.warnings, refusal = append(s.warnings, notes.Warnings...), s.addResult(name, result, engine.GivesLastSamples(request.Expr))
 		})
 		if err = cmp.Or(err, refusal); err != nil {
 			return fmt.Errorf("match[]=%.80q: %w", text, err)
 		}
 	}
 	s.warnings = slices.Compact(slices.Sorted(slices.Values(s.warnings)))
-	return s.add(warningsMetric, labels.EmptyLabels(), float64(len(s.warnings)))
+	return s.add(warningsMetric, labels.EmptyLabels(), scraped{value: float64(len(s.warnings))})
 }
 
-func (s *scrape) addResult(name string, result parser.Value) error {
+func (s *scrape) addResult(name string, result parser.Value, givesLast bool) error {
 	vector, isVector := result.(prom.Vector)
 	if scalar, isScalar := result.(prom.Scalar); isScalar {
 		vector = prom.Vector{{Metric: labels.EmptyLabels(), F: scalar.V}}
@@ -91,21 +97,22 @@ func (s *scrape) addResult(name string, result parser.Value) error {
 		return rpc.Errorf(rpc.Invalid, "it gives a %s, and a scrape has one value of each series", parser.DocumentedType(result.Type()))
 	}
 	for _, sample := range vector {
-		if err := s.add(cmp.Or(name, sample.Metric.Get(model.MetricNameLabel)), sample.Metric, sample.F); err != nil {
+		own := sample.Metric.Get(model.MetricNameLabel)
+		if err := s.add(cmp.Or(name, own), sample.Metric, scraped{sample.F, givesLast && cmp.Or(name, own) == own}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *scrape) add(name string, metric labels.Labels, value float64) error {
+func (s *scrape) add(name string, metric labels.Labels, next scraped) error {
 	key := name + string(metric.BytesWithoutLabels(nil, model.MetricNameLabel))
 	switch earlier, seen := s.seen[key]; {
 	case name == "":
 		return rpc.Errorf(rpc.Invalid, "its series have no name; put one before it, as in feeder_load = sum by (feeder) (load)")
-	case seen && cmp.Compare(earlier, value) != 0 && name != metric.Get(model.MetricNameLabel):
+	case seen && cmp.Compare(earlier.value, next.value) != 0 && (!earlier.isLast || !next.isLast):
 		return rpc.Errorf(rpc.Invalid, "two series have the name %s and the same labels; give each expression a name of its own", name)
-	case seen: // Selectors may overlap.
+	case seen: // Selectors may overlap, and a point may arrive between them.
 		return nil
 	case len(s.seen) == maxListed:
 		return rpc.Errorf(rpc.Invalid, "the scrape has more than %d series; keep those beyond a threshold, as in sum by (transformer) (load) > 150", maxListed)
@@ -116,10 +123,10 @@ func (s *scrape) add(name string, metric labels.Labels, value float64) error {
 	if err := s.hold.GrowTo(s.bytes, errLargeScrape); err != nil {
 		return err
 	}
-	if s.seen[key] = value; s.families[name] == nil {
+	if s.seen[key] = next; s.families[name] == nil {
 		s.families[name] = &dto.MetricFamily{Name: &name, Type: dto.MetricType_GAUGE.Enum()}
 	}
-	series := &dto.Metric{Gauge: &dto.Gauge{Value: &value}}
+	series := &dto.Metric{Gauge: &dto.Gauge{Value: new(next.value)}}
 	metric.Range(func(l labels.Label) {
 		if l.Name != model.MetricNameLabel {
 			series.Label = append(series.Label, &dto.LabelPair{Name: &l.Name, Value: &l.Value})

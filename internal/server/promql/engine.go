@@ -196,7 +196,7 @@ func (e *Engine) evaluate(ctx context.Context, r Request, prepare func(*querier)
 	for _, node := range p.unfolded {
 		// The loader gives a pool its zeros in order.
 		if pool := poolOf(node); pool == nil || !e.choose(r.naming, unmarked(pool.LabelMatchers)).canPool() {
-			breakTies(node)
+			defer breakTies(node)()
 		}
 	}
 	source.uses, source.budget.staticCost = p.uses, p.cost

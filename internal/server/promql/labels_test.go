@@ -333,7 +333,7 @@ func TestANameThatIsNoLabelGetsAWarning(t *testing.T) {
 	}
 }
 
-func TestListingsHaveTheLabelsOfTheEndOfTheirRange(t *testing.T) {
+func TestListingsOfAMeterThatIsSwitched(t *testing.T) {
 	engine, c := switched()
 	c.Current.Clock.Time = hour
 	listing := func(to int64, selectors ...string) Listing {
@@ -345,7 +345,7 @@ func TestListingsHaveTheLabelsOfTheEndOfTheirRange(t *testing.T) {
 		fmt.Sprint(engine.Values(t.Context(), listing(300), "feeder")):                            `[F1] <nil>`,
 		fmt.Sprint(engine.Values(t.Context(), listing(900, `load{hostname=~".*a"}`), "feeder")):   `[F2] <nil>`,
 		fmt.Sprint(engine.Values(t.Context(), listing(900), "job")):                               `[] <nil>`,
-		fmt.Sprint(engine.Meters(t.Context(), listing(900, `load{feeder="F1"}`))):                 `[b] <nil>`,
+		fmt.Sprint(engine.Meters(t.Context(), listing(900, `load{feeder="F1"}`))):                 `[a b] <nil>`,
 		fmt.Sprint(engine.Series(t.Context(), listing(900, `load{feeder!="F1",hostname=~".+"}`))): `[{__name__="load", feeder="F2", hostname="a", meter="a"}] <nil>`,
 	} {
 		if got != want {

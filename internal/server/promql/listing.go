@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -155,7 +156,7 @@ func (e *Engine) eachValue(ctx context.Context, l Listing, q plan.Plan, name str
 // Meters returns the ids of the chosen meters, in order.
 func (e *Engine) Meters(ctx context.Context, l Listing) ([]string, error) {
 	meters := []string{}
-	err := e.eachMeter(ctx, l, func(_ naming, meter, _ string, _ []int) int {
+	err := e.eachMeter(ctx, l, func(_ naming, meter, _ string, _ point.FieldSet) int {
 		if meters = append(meters, meter); len(meters) > 2*(l.Limit+1) {
 			meters = sortedSet(meters, l.Limit)
 		}
@@ -164,13 +165,15 @@ func (e *Engine) Meters(ctx context.Context, l Listing) ([]string, error) {
 	return sortedSet(meters, l.Limit), err
 }
 
-// Series returns the chosen series in order of meter, with the labels that the selectors name, as of the end of the range.
+// Series returns the chosen series in order of meter, with the labels that the selectors name, as of their samples.
 func (e *Engine) Series(ctx context.Context, l Listing) ([]labels.Labels, error) {
-	series, names := []labels.Labels{}, e.reader.View().Settings.Fields
+	series := []labels.Labels{}
 	var builder labels.ScratchBuilder
-	err := e.eachMeter(ctx, l, func(n naming, meter, key string, fields []int) int {
-		for _, field := range fields {
-			series = append(series, n.metric(&builder, names[field], meter, n.labels, []byte(key)))
+	err := e.eachMeter(ctx, l, func(n naming, meter, key string, fields point.FieldSet) int {
+		for field, name := range e.reader.View().Settings.Fields {
+			if fields.Has(field) {
+				series = append(series, n.metric(&builder, name, meter, n.labels, []byte(key)))
+			}
 		}
 		if len(series) > 2*(l.Limit+1) {
 			series = firstSeries(series, l.Limit+1)
@@ -191,15 +194,17 @@ func firstSeries(series []labels.Labels, n int) []labels.Labels {
 	return series[:min(len(series), n)]
 }
 
-// eachMeter visits the first meters of each selector, up to one more than the limit. The key has the values of the named labels.
-// visit returns how many items it has kept so far.
-func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(n naming, meter, key string, fields []int) int) error {
+// eachMeter visits the first meters of each selector, up to one more than the limit. It visits a meter for each key,
+// which has the values of the named labels. visit returns how many items it has kept so far.
+func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(n naming, meter, key string, fields point.FieldSet) int) error {
 	return e.list(ctx, l, nil, func(ctx context.Context, choices []choice, n naming) error {
 		hold := query.NewHold(ctx)
 		return eachPlace(l, choices, func(c choice, q plan.Plan, wanted *int) (refusal error) {
 			q.ByMeter, q.By, q.Wanted = true, n.labels, *wanted
-			err := e.scanMeters(ctx, q, c, l.notes(), func(meter, key string, fields []int) bool {
-				refusal = holdItems(hold, visit(n, meter, key, fields), len(meter)+len(key))
+			err := e.scanMeters(ctx, q, c, l.notes(), func(meter string, has []keyedFields) bool {
+				for _, k := range has {
+					refusal = cmp.Or(refusal, holdItems(hold, visit(n, meter, k.key, k.fields), len(meter)+len(k.key)))
+				}
 				*wanted--
 				return *wanted > 0 && refusal == nil
 			})

@@ -11,7 +11,7 @@ type Filter struct {
 	// Tests must all hold.
 	Tests []Test
 	// Throughout keeps all the rows of a meter that passes the Tests at any time of the range. Otherwise each row is tested by
-	// the labels of its own time, except that Last, IDs, Census and Voltage take those at the end of the range.
+	// the labels of its own time, except that Last and IDs take those at the end of the range. Census and Voltage always do.
 	Throughout bool
 	// NoMeters gives an empty answer for the range. A Scan cannot say that, since with no Meters it selects by Keys.
 	NoMeters bool
