@@ -17,10 +17,12 @@ const (
 
 // Doubt is where the cluster cannot tell whether a complete answer is right: the meters in [Start, End) over the time [From, To).
 type Doubt struct {
-	Kind string
+	Kind  string `json:"kind"`
+	Start string `json:"start"`
 	// End is empty at the top of the key space.
-	Start, End string
-	From, To   time.Time
+	End  string    `json:"end"`
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
 }
 
 // Doubts returns the answer's doubts. A healthy cluster has none.

@@ -60,6 +60,8 @@ type HistoryPage struct {
 	Rows []Correction `json:"rows"`
 	// Warnings say how the page may be short: its range has expired in part, is in doubt, or may have corrections that kept no old values.
 	Warnings []string `json:"warnings,omitempty"`
+	// Doubts are the spans that it has in doubt.
+	Doubts []Doubt `json:"doubts,omitempty"`
 }
 
 // History yields the corrections of the query's Meters or Prefix over its range, in order of meter, time and edit. If that touches a known

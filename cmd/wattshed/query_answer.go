@@ -128,13 +128,17 @@ func (r *queryRequest) warn(cmd *cobra.Command, extent client.Extent) {
 		cmd.PrintErrln("Warning:", remark)
 	}
 	for _, d := range extent.Doubts() {
-		effect := "may lack acknowledged points; see `wattshed status`"
-		if d.Kind == client.Disputed {
-			effect = "may have the wrong one of two values; see `wattshed disputes`"
-		}
-		cmd.PrintErrf("Warning: %s: the meters %s from %s to %s %s\n",
-			d.Kind, formatKeys(d.Start, d.End), d.From.In(r.zone).Format(time.RFC3339Nano), d.To.In(r.zone).Format(time.RFC3339Nano), effect)
+		warnOfDoubt(cmd, d, r.zone)
 	}
+}
+
+func warnOfDoubt(cmd *cobra.Command, d client.Doubt, zone *time.Location) {
+	effect := "may lack acknowledged points; see `wattshed status`"
+	if d.Kind == client.Disputed {
+		effect = "may have the wrong one of two values; see `wattshed disputes`"
+	}
+	cmd.PrintErrf("Warning: %s: the meters %s from %s to %s %s\n",
+		d.Kind, formatKeys(d.Start, d.End), d.From.In(zone).Format(time.RFC3339Nano), d.To.In(zone).Format(time.RFC3339Nano), effect)
 }
 
 // export copies a format that the router spells.

@@ -42,7 +42,7 @@ func newHistoryCommand() *cobra.Command {
 		if newPrinter == nil {
 			return usagef("history is printed as a table, csv or json")
 		}
-		answer := func(out io.Writer) error { return printHistory(cmd, router, *q, newPrinter(out, zone)) }
+		answer := func(out io.Writer) error { return printHistory(cmd, router, *q, zone, newPrinter(out, zone)) }
 		if *output == "" {
 			return answer(cmd.OutOrStdout())
 		}
@@ -50,16 +50,16 @@ func newHistoryCommand() *cobra.Command {
 	})
 }
 
-// A historyPrinter takes one page after another, and then the last call, which says whether they were all.
+// A historyPrinter takes one page after another, and then the last call, which says whether they were all, and has their warnings and doubts.
 type historyPrinter struct {
 	page func([]client.Correction) error
-	end  func(complete bool, warnings []string) error
+	end  func(complete bool, notes client.HistoryPage) error
 }
 
 var historyPrinters = map[string]func(io.Writer, *time.Location) historyPrinter{"table": historyTable, "csv": historyCSV, "json": historyJSON}
 
-func printHistory(cmd *cobra.Command, router *client.Client, q client.Query, printer historyPrinter) (err error) {
-	var warnings []string
+func printHistory(cmd *cobra.Command, router *client.Client, q client.Query, zone *time.Location, printer historyPrinter) (err error) {
+	var notes client.HistoryPage
 	begun := false
 	for page, failure := range router.History(cmd.Context(), q) {
 		if err = failure; err == nil {
@@ -69,16 +69,22 @@ func printHistory(cmd *cobra.Command, router *client.Client, q client.Query, pri
 			break
 		}
 		for _, warning := range page.Warnings {
-			if !slices.Contains(warnings, warning) {
-				warnings = append(warnings, warning)
+			if !slices.Contains(notes.Warnings, warning) {
+				notes.Warnings = append(notes.Warnings, warning)
 				cmd.PrintErrln("Warning:", warning)
+			}
+		}
+		for _, doubt := range page.Doubts {
+			if !slices.Contains(notes.Doubts, doubt) {
+				notes.Doubts = append(notes.Doubts, doubt)
+				warnOfDoubt(cmd, doubt, zone)
 			}
 		}
 	}
 	if !begun {
 		return err
 	}
-	return cmp.Or(err, printer.end(err == nil, warnings))
+	return cmp.Or(err, printer.end(err == nil, notes))
 }
 
 func historyJSON(out io.Writer, _ *time.Location) historyPrinter {
@@ -97,10 +103,14 @@ func historyJSON(out io.Writer, _ *time.Location) historyPrinter {
 			text, separator = append(append(text, separator...), spelled...), ",\n"
 		}
 		return flush()
-	}, func(complete bool, warnings []string) error {
-		if text = append(text, ']'); len(warnings) > 0 {
-			spelled, _ := json.Marshal(warnings) // They are strings.
+	}, func(complete bool, notes client.HistoryPage) error {
+		if text = append(text, ']'); len(notes.Warnings) > 0 {
+			spelled, _ := json.Marshal(notes.Warnings) // They are strings.
 			text = append(append(text, `,"warnings":`...), spelled...)
+		}
+		if len(notes.Doubts) > 0 {
+			spelled, _ := json.Marshal(notes.Doubts) // They were read from JSON.
+			text = append(append(text, `,"doubts":`...), spelled...)
 		}
 		text = fmt.Appendf(text, `,"complete":%v}`+"\n", complete)
 		return flush()
@@ -121,7 +131,7 @@ func historyCSV(out io.Writer, _ *time.Location) historyPrinter {
 		_, err := out.Write(text)
 		text = text[:0]
 		return err
-	}, func(bool, []string) error { return nil }}
+	}, func(bool, client.HistoryPage) error { return nil }}
 }
 
 func historyTable(out io.Writer, zone *time.Location) historyPrinter {
@@ -137,7 +147,7 @@ func historyTable(out io.Writer, zone *time.Location) historyPrinter {
 			}
 		}
 		return table.Flush()
-	}, func(bool, []string) error { return nil }}
+	}, func(bool, client.HistoryPage) error { return nil }}
 }
 
 // forTerminal quotes a user's text if it has anything that would not show as itself.

@@ -68,3 +68,29 @@ func TestACorrectionKeepsWhatItReplacedInBothTiers(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplaceAfterAChangeOfKindListsOnlyTheReadingsThatItChanged(t *testing.T) {
+	r := start(t, local.Config{}, "--fields=kwh", "--cold-bucket=1h")
+	for _, step := range []struct {
+		kind, readings string
+		rows           int
+	}{
+		{"", "1 2 3", 0}, {"power", "1 2 3", 0}, {"energy", "1 2 3", 0}, {"register", "1 2 3", 0},
+		// The values change places, which leaves the summary as it was.
+		{"power", "2 1 3", 1}, {"power", "1 2 3", 2},
+	} {
+		text := "meter,time,kwh\n"
+		for i, value := range strings.Fields(step.readings) {
+			text += fmt.Sprintf("a,COLDT12:0%d:00Z,%s\n", i+1, value)
+		}
+		args := []string{r.file("rows.csv", text)}
+		if step.kind != "" {
+			r.command("settings", "--field-kind", "kwh="+step.kind)
+			args = append(args, "--replace", "--yes")
+		}
+		r.expectImport(args, 0, "3 stored")
+		if shown := r.command("query", "history", "--meter", "a", "--format", "json"); strings.Count(shown, `"meter"`) != step.rows {
+			t.Fatalf("after %+v, the history is %s", step, shown)
+		}
+	}
+}

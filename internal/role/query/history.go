@@ -43,6 +43,7 @@ type History struct {
 	// RetainedFrom is set if the range reaches into time that has expired.
 	RetainedFrom int64
 	Warnings     []string
+	Doubts       []cluster.Doubt
 	// Lost is set if the range touches a known loss.
 	Lost *LostError
 
@@ -250,7 +251,7 @@ func (a *Answer) endHistory(h *History) error {
 	if slices.ContainsFunc(h.Changes, func(c *trail.Change) bool { return c.Uncertain }) {
 		a.Warn(uncertainWarning)
 	}
-	if h.Warnings = a.Warnings(); h.RetainedFrom <= max(a.From, 0) {
+	if h.Warnings, h.Doubts = a.Warnings(), a.Doubts(); h.RetainedFrom <= max(a.From, 0) {
 		h.RetainedFrom = 0
 	}
 	err := a.Losses()

@@ -182,6 +182,7 @@ paths:
                   next: {type: string}
                   retained_from: {$ref: "#/components/schemas/Time"}
                   warnings: {type: array, items: {type: string}}
+                  doubts: {type: array, description: As in an answer of readings, items: {type: object}}
                   complete: {type: boolean}
         default: *error
     post: *history

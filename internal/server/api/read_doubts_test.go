@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -144,4 +145,18 @@ func TestColumnsTellOfADoubtOrALossBeforeItsRows(t *testing.T) {
 		t.Fatalf("the loss is not known before the rows: %v", err)
 	}
 	runs.Close()
+}
+
+func TestHistoryListsItsDoubts(t *testing.T) {
+	rig := newReadRig(t, fewReports())
+	rig.Doubts = disputeOfC
+	for meter, want := range map[string][]client.Doubt{
+		"b": nil, "c": {{Kind: client.Disputed, Start: "c", End: "c\x00", From: time.Unix(650, 0).UTC(), To: time.Unix(651, 0).UTC()}},
+	} {
+		for page, err := range clientOf(t, rig.url).History(t.Context(), client.Query{Meters: []string{meter}, From: time.Unix(600, 0), To: time.Unix(700, 0)}) {
+			if err != nil || !slices.Equal(page.Doubts, want) {
+				t.Errorf("%s has the doubts %v: %v", meter, page.Doubts, err)
+			}
+		}
+	}
 }

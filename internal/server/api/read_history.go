@@ -76,7 +76,7 @@ func (f *readForm) spellHistory(h *query.History) []byte {
 	if len(h.Warnings) > 0 {
 		out = appendJSON(append(out, `,"warnings":`...), h.Warnings)
 	}
-	if h.Lost != nil {
+	if out = f.appendDoubts(out, h.Doubts); h.Lost != nil {
 		out = (&jsonFormat{form: f}).appendLost(out, h.Lost)
 	}
 	return append(strconv.AppendBool(append(out, `,"complete":`...), h.Lost == nil), "}\n"...)

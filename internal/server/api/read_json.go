@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 )
@@ -170,7 +171,7 @@ func (j *jsonFormat) appendState(dst []byte, err error, ended bool) []byte {
 	if remarks := a.Remarks(); len(remarks) > 0 {
 		dst = appendJSON(append(dst, `,"remarks":`...), remarks)
 	}
-	dst = j.appendDoubts(dst)
+	dst = j.form.appendDoubts(dst, a.Doubts())
 	if lost != nil {
 		return append(j.appendLost(dst, lost), `,"complete":false}`+"\n"...)
 	}
@@ -185,17 +186,17 @@ func appendFailure(dst []byte, err error) []byte {
 	return append(dst, '\n')
 }
 
-func (j *jsonFormat) appendDoubts(dst []byte) []byte {
-	if len(j.answer.Doubts()) == 0 {
+func (f *readForm) appendDoubts(dst []byte, doubts []cluster.Doubt) []byte {
+	if len(doubts) == 0 {
 		return dst
 	}
 	dst = append(dst, `,"doubts":[`...)
-	for _, d := range j.answer.Doubts() {
+	for _, d := range doubts {
 		dst = appendJSON(append(dst, `{"kind":`...), d.Kind.String())
 		dst = appendJSON(append(dst, `,"start":`...), d.Keys.Start)
 		dst = appendJSON(append(dst, `,"end":`...), d.Keys.End)
-		dst = j.form.precision.appendTime(append(dst, `,"from":`...), d.From)
-		dst = append(j.form.precision.appendTime(append(dst, `,"to":`...), d.To), "},"...)
+		dst = f.precision.appendTime(append(dst, `,"from":`...), d.From)
+		dst = append(f.precision.appendTime(append(dst, `,"to":`...), d.To), "},"...)
 	}
 	return append(dst[:len(dst)-1], ']')
 }

@@ -175,6 +175,26 @@ func sameFigures(a, b rows, fields point.FieldSet, flows bool) bool {
 	return true
 }
 
+// showsOtherValues reports whether buckets with the same parts were made of other values of a field. Flows that were made by different
+// kinds differ anyway, so only the readings that both have count then.
+func showsOtherValues(a, b rows, field int) bool {
+	if !sameFigures(a, b, point.FieldSet(0).With(field), false) {
+		return true
+	}
+	for i, j := a.from, b.from; i < a.to; i, j = i+1, j+1 {
+		f, g := flowAt(&a.fields[field], i), flowAt(&b.fields[field], j)
+		if f.Known > 0 && g.Known > 0 && f.Quantity == g.Quantity && f != g {
+			return true
+		}
+		for _, end := range f.Ends[:f.Known] {
+			if slices.ContainsFunc(g.Ends[:g.Known], func(r point.Reading) bool { return r.Time == end.Time && r != end }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func sameRow(f *figures, i int, g *figures, j int) bool {
 	for c := range f.columns {
 		a, b := column.Scaled{Integers: f.columns[c], Scale: f.scale}, column.Scaled{Integers: g.columns[c], Scale: g.scale}

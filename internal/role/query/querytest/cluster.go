@@ -5,6 +5,7 @@ package querytest
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
+	"github.com/veltra-grid/wattshed/internal/storage/trail"
 )
 
 // Point is one report of one meter.
@@ -186,7 +188,23 @@ func (c *Cluster) CallGroup(id timeline.GroupID, kind rpc.Kind, _ time.Duration,
 	if err != nil {
 		return nil, err
 	}
+	if kind == rpc.KindOldValues {
+		return serveHistory(&snapshot, slices.Concat(body...))
+	}
 	return Serve(c.Stores, &snapshot, slices.Concat(body...))
+}
+
+// serveHistory gives a page with no changes, since no point is ever replaced.
+func serveHistory(src query.Source, body []byte) ([]byte, error) {
+	var call query.HistoryCall
+	if err := json.Unmarshal(body, &call); err != nil {
+		return nil, err
+	}
+	page, err := call.Serve(src, trail.Of(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(page)
 }
 
 // Deliver hands a message to a group's store, and serves it on the caller's task. Any task may call reply, and earlier.
