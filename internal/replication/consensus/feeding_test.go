@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 // feedScene has the node a lead some groups, each with a stream of entries, while c misses them for a time.
@@ -103,6 +104,33 @@ func TestAFollowerCatchesUpThoughItsLeaderNeverHasTime(t *testing.T) {
 		}
 		if g.w.Sleep(10 * time.Second); len(s.lags()) > 0 || s.longest > lateDelay {
 			t.Errorf("c lags in the groups %v, and a write has waited %v", s.lags(), s.longest)
+		}
+	})
+}
+
+func TestAFollowerThatAnswersLateIsSentWhatItLacksOnce(t *testing.T) {
+	const missed = 10
+	runTrio(t, 1, func(g *trio) {
+		propose := func(size int) {
+			g.processes[0].Go(func() { _ = g.replica(0).Propose(make([]byte, size), func([]byte, error) {}) })
+			g.w.Sleep(fedPeriod)
+		}
+		g.write(time.Second)
+		g.machines[2].StartCensus(nil)
+		mend := g.w.Cut("a", "c")
+		for range missed {
+			propose(fedEntryBytes)
+		}
+		g.w.Sleep(5 * time.Second)
+		mend()
+		g.w.Delay("c", "a", false, 5*tickInterval)
+		g.w.Sleep(10 * time.Second)
+		var got sim.Tally
+		for _, second := range g.machines[2].Census() {
+			got.Add(second)
+		}
+		if lacks := g.replica(0).Report().LastIndex - g.replica(2).Report().LastIndex; lacks > 0 || got.Bytes > 2*missed*fedEntryBytes {
+			t.Errorf("c lacks %d entries, and was sent %d kB for %d", lacks, got.Bytes>>10, missed*fedEntryBytes>>10)
 		}
 	})
 }

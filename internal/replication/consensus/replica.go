@@ -294,6 +294,7 @@ func (r *Replica) processReady(afterAck bool) {
 			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
 			case r.peers.needless(m), r.rounds.spares(m, r.ticks, r.conf()), r.capacity.withholds(m, &r.peers), r.changes.withholds(m), r.storage.withholds(m):
 			default:
+				r.trimProbe(m)
 				r.send(m)
 			}
 		}
