@@ -20,13 +20,13 @@ type benchFlags struct {
 	connection *connection
 
 	// The rest describe the local cluster.
-	localSet        *pflag.FlagSet
-	local           local.Config
-	cluster         *clusterFlags
-	cpus            string
-	unsampled, keep bool
-	killAt, killFor time.Duration
-	pageCache       int64
+	localSet         *pflag.FlagSet
+	local            local.Config
+	cluster          *clusterFlags
+	cpus, routerCPUs string
+	unsampled, keep  bool
+	killAt, killFor  time.Duration
+	pageCache        int64
 }
 
 // addFleetFlags adds the flags that decide which ids the fleet has.
@@ -72,6 +72,7 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	addCompressionFlags(set, &r.Client)
 	set.IntVar(&r.Connections, "connections", 0, "requests that may be in flight (default one for each collector up to 8000, or 256 with --batch)")
 	set.BoolVar(&r.Pooled, "pooled", false, "share a pool of connections to each router, as a proxy does (default true without --batch)")
+	set.BoolVar(&r.UnevenRouters, "uneven-routers", false, "give the nth router an nth of the first one's connections")
 	set.BoolVar(&r.Saturate, "saturate", false, "send the last --duration of readings as fast as the cluster takes them")
 	set.DurationVar(&r.Warmup, "warmup", 0, "leave this much of the start out of the waits")
 	set.DurationVar(&r.Settle, "settle", 0, "count the servers' CPU time for this long after the writes")
@@ -96,6 +97,7 @@ func (f *benchFlags) addLocalFlags(cmd *cobra.Command) {
 	f.localSet.IntVar(&f.local.Routers, "routers", 1, "routers of the local cluster")
 	f.localSet.StringVar(&f.cpus, "server-cpus", "", "run the local cluster only on these CPUs, such as 0-7")
 	f.localSet.BoolVar(&f.local.CPUEach, "cpu-each", false, "deal those CPUs out, so that each process has one")
+	f.localSet.StringVar(&f.routerCPUs, "router-cpus", "", "let the routers share these other CPUs instead")
 	f.localSet.DurationVar(&f.local.ClockSpread, "clock-spread", 0, "let the clocks of the local cluster differ by up to this much")
 	f.localSet.BoolVar(&f.local.Secure, "secure", false, "give the local cluster TLS and tokens")
 	f.localSet.BoolVar(&f.unsampled, "unsampled", false, "start the local cluster with no sample of the fleet's ids")
@@ -132,8 +134,11 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	if f.cpus != "" && err == nil {
 		f.local.CPUs, err = testbed.ParseCPUs(f.cpus)
 	}
+	if f.routerCPUs != "" && err == nil {
+		f.local.RouterCPUs, err = testbed.ParseCPUs(f.routerCPUs)
+	}
 	f.local.Settings = f.cluster.arguments(false)
 	f.run.Fleet, f.run.Progress = *c, cmd.ErrOrStderr()
-	f.run.Cores = cmp.Or(f.run.Cores, float64(len(f.local.CPUs)))
+	f.run.Cores = cmp.Or(f.run.Cores, float64(len(f.local.CPUs)+len(f.local.RouterCPUs)))
 	return cmp.Or(err, f.run.Check())
 }

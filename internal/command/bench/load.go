@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -60,13 +61,13 @@ func newLoad(r *run) (l *load, err error) {
 
 // newCollectors returns a client for each of n senders, which stays with one router as a collector does.
 func (r *run) newCollectors(n int) (collectors []*client.Client, _ error) {
+	pools := map[int]*client.Client{}
 	for i := range n {
-		config := r.Client
-		if r.Pooled && i >= len(config.URLs) {
-			collectors = append(collectors, collectors[i%len(config.URLs)])
+		config, first := r.Client, r.routerOf(i)
+		if pool := pools[first]; r.Pooled && pool != nil {
+			collectors = append(collectors, pool)
 			continue
 		}
-		first := (i + r.Shard.Index*r.Connections) % len(config.URLs)
 		config.URLs, config.InOrder = slices.Concat(config.URLs[first:], config.URLs[:first]), true
 		// With the same fallback, all the collectors of a router that stops would crowd onto one other.
 		rest := config.URLs[1:]
@@ -75,9 +76,25 @@ func (r *run) newCollectors(n int) (collectors []*client.Client, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		collectors = append(collectors, collector)
+		collectors, pools[first] = append(collectors, collector), collector
 	}
 	return collectors, nil
+}
+
+// routerOf returns which router a sender stays with.
+func (r *run) routerOf(sender int) int {
+	routers := len(r.Client.URLs)
+	if !r.UnevenRouters {
+		return (sender + r.Shard.Index*r.Connections) % routers
+	}
+	// Neighbours get batches that are due together, so they must not have the same router.
+	_, draw := math.Modf(float64(sender) * math.Phi)
+	shares := make([]float64, routers+1)
+	for i := range routers {
+		shares[i+1] = shares[i] + 1/float64(i+1)
+	}
+	router, _ := slices.BinarySearch(shares[1:], draw*shares[routers])
+	return router
 }
 
 // open makes the collectors' connections, as a running fleet has them. One generator that began thousands of TLS handshakes in

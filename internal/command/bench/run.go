@@ -41,6 +41,8 @@ type Config struct {
 	Connections int `json:"connections"`
 	// Pooled has the collectors of each router share one pool of connections, as they do behind a proxy or a gateway.
 	Pooled bool `json:"pooled"`
+	// UnevenRouters gives the nth router an nth of the first one's connections, and so of its load.
+	UnevenRouters bool `json:"uneven_routers,omitempty"`
 	// Saturate sends the fleet's last Duration as fast as the cluster takes it.
 	Saturate bool `json:"saturate"`
 	// Warmup is left out of the waits that are judged.

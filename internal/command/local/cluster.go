@@ -63,6 +63,8 @@ type Config struct {
 	CPUs []int
 	// CPUEach gives each process one of the CPUs, in turn.
 	CPUEach bool
+	// RouterCPUs, if set, are shared by the routers, in place of CPUs.
+	RouterCPUs []int
 	// ColdDelay is added to each request to the cold store.
 	ColdDelay time.Duration
 	// ClockOffset shifts the wall clock of every node, and each is shifted further by a random part of ClockSpread.
@@ -236,7 +238,9 @@ func (c *Cluster) startBut(waits func(Spec) bool) error {
 			continue
 		}
 		p := &Process{Spec: spec, cluster: c, cpus: c.config.CPUs}
-		if c.config.CPUEach && len(p.cpus) > 0 {
+		if spec.Has(cluster.Router) && len(c.config.RouterCPUs) > 0 {
+			p.cpus = c.config.RouterCPUs
+		} else if c.config.CPUEach && len(p.cpus) > 0 {
 			p.cpus = []int{p.cpus[len(c.processes)%len(p.cpus)]}
 		}
 		if err := p.Start(); err != nil {
