@@ -29,3 +29,13 @@ A node reports a disk that had run before it was exposed. It keeps on disk who h
 **Test.** `TestTwoOldDisksShowALossThoughOneReachesControlMuchLater`, also with restarts of the store and of control, and `TestAnOldDiskAfterAnotherWasMendedShowsNoLoss`, with planted bugs. `marks_test.go` and `exposure_test.go` have the later cases too.
 
 **Cost.** Version 6 of the report, and a few more revisions of a group's record for each bad disk. Repair no longer waits 3 s. The loss covers all earlier time, since nothing dates the old disks. Before cluster format 6 there is neither timer nor record.
+
+**Two corners that stayed silent,** which a reviewer found in the code, and the simulator then showed on each seed tried:
+
+- `recover --without` kept one of the two as the only survivor. It passed for whole, so no loss was declared, and no member was bad, so no disk was listed. Once the group had grown, its exposure looked like one old disk.
+  A rebuilding now lists the disks of all copies that pass for whole, and they stay listed at least until a majority votes again.
+- Control began to replace the first, and went down. The group finished that by itself, and the second was exposed. Control then met two bad members at once in a group that had its majority, and had listed neither.
+  It now declares the loss if a bad member that it has not listed has left, and another has run as an old copy. A silent member that is leaving is not listed after such an exposure, or the order of the first reports would decide.
+
+Listing the disks whenever a member begins to leave would cover the second too. But one old disk beside a dead store would then give a false loss, though the group goes on only once that store is back.
+`TestASurvivorThatProvesOldAfterItsGroupWasRebuiltShowsALoss` and `TestTwoOldDisksShowALossThoughOneIsReplacedAndTheOtherExposedWithoutControl` have planted bugs. The cost is two more revisions of a rebuilt group's record.

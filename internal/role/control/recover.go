@@ -343,6 +343,7 @@ func (l *leader) rebuild(d *draft, a assessment) error {
 	horizon := l.reachedHorizon()
 	bound := max(horizon, d.view.Clock.Horizon)
 	g := a.successor(horizon)
+	g.Unchecked = a.unchecked(d.view)
 	if settings := &d.view.Settings; slices.ContainsFunc(d.view.Nodes, cluster.Node.IsUnheard) {
 		g.ClosedBelow = max(g.ClosedBelow, point.AlignDown(l.shownTime()-int64(settings.LateWindow), int64(settings.FloorStep())))
 	}

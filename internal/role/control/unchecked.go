@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -18,11 +19,16 @@ func (l *leader) keepUnchecked(g *cluster.Group, view *cluster.View, reports map
 	}
 	sound := slices.DeleteFunc(slices.Clone(g.Members), func(m cluster.Member) bool { return isBad(m, view, reports[m.Node], leader) })
 	bad := len(g.Members) - len(sound)
-	next, lost := stillUnchecked(g, view, reports, bad > 0)
-	if lost {
-		// The write may have been of any time that was hot when the disks were copied, and no copy can show that there was none.
-		l.declare(g, cluster.KnownLoss{ID: l.rt.Rand() | 1, Until: l.pointsBelow(view), Needed: 1})
+	regrowing := len(g.Unchecked.Disks) > 0 && g.RebuiltAt != 0 && 2*countVoters(g, reports) <= view.Settings.Replicas
+	next, old := stillUnchecked(g, view, reports, bad > 0 || regrowing)
+	if exposed := slices.IndexFunc(g.Members, func(m cluster.Member) bool { return ranOld(m, reports[m.Node]) }); exposed >= 0 {
+		if 2*bad > view.Settings.Replicas && leftBefore(g.Members[exposed], g, view, reports, leader) {
+			old = cmp.Or(old, g.Members[exposed].Disk)
+		}
+		// One of these may have left already, which only its leader can say.
+		sound = slices.DeleteFunc(sound, func(m cluster.Member) bool { return m.Leaving && reports[m.Node] == nil })
 	}
+	lost := old != 0 && l.declareOld(g, old, view)
 	if bad > 0 {
 		next = mendingFrom(next, sound, max(1, view.Settings.Replicas/2+1-bad), view, reports)
 	}
@@ -34,12 +40,42 @@ func (l *leader) keepUnchecked(g *cluster.Group, view *cluster.View, reports map
 	return changed
 }
 
+// declareOld declares the loss that an old disk may have caused, unless that has been done. It reports whether it did.
+func (l *leader) declareOld(g *cluster.Group, disk uint64, view *cluster.View) bool {
+	id := (disk+uint64(g.ID))<<1 | 1
+	if slices.Contains(g.Closed, id) || slices.ContainsFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == id }) {
+		return false
+	}
+	// The write may have been of any time that was hot when the disks were copied, and no copy can show that there was none.
+	l.declare(g, cluster.KnownLoss{ID: id, Until: l.pointsBelow(view), Needed: 1})
+	return true
+}
+
+func ranOld(m cluster.Member, report *cluster.Report) bool {
+	return report != nil && m.Disk != 0 && report.RanOld == m.Disk
+}
+
+// leftBefore reports whether a bad member may have left the group's log before another was exposed. A group finishes a change of
+// members by itself, so control may first hear of both at once, with no disk listed. Had it known of the exposure first, it would
+// have listed the one that leaves.
+func leftBefore(exposed cluster.Member, g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report, leader groupLeader) bool {
+	return slices.ContainsFunc(g.Members, func(m cluster.Member) bool {
+		listed := slices.ContainsFunc(g.Unchecked.Disks, func(d cluster.NodeDisk) bool { return d.Disk == m.Disk })
+		first := m.Replica != exposed.Replica && (!exposed.Leaving || m.Since < exposed.Since)
+		return first && !listed && hasLeft(m, leader) && isBad(m, view, reports[m.Node], leader)
+	})
+}
+
+func hasLeft(m cluster.Member, leader groupLeader) bool {
+	return m.Leaving && leader.Leads && !slices.Contains(leader.Conf, m.Replica)
+}
+
 // isBad reports whether a member has lost what it had, or has been replaced before anyone could tell.
 func isBad(m cluster.Member, view *cluster.View, report *cluster.Report, leader groupLeader) bool {
 	if !view.Intact(m) {
 		return !keepsSoundCopy(report, m)
 	}
-	return m.Leaving && leader.Leads && !slices.Contains(leader.Conf, m.Replica) && (report == nil || report.Unchecked)
+	return hasLeft(m, leader) && (report == nil || report.Unchecked)
 }
 
 // keepsSoundCopy reports whether a member has set its replica aside with all that it had, as when its history and its leader's have
@@ -48,8 +84,8 @@ func keepsSoundCopy(report *cluster.Report, m cluster.Member) bool {
 	return report != nil && slices.ContainsFunc(report.Aside, func(a cluster.AsideReport) bool { return a.Replica == m.Replica && a.Sound })
 }
 
-// stillUnchecked returns what the reports leave of a group's record, and whether they have used up its margin.
-func stillUnchecked(g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report, mending bool) (next cluster.Unchecked, lost bool) {
+// stillUnchecked returns what the reports leave of a group's record, and the old disk that has used up its margin, or 0.
+func stillUnchecked(g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report, mending bool) (next cluster.Unchecked, old uint64) {
 	next.Margin = g.Unchecked.Margin
 	for _, d := range g.Unchecked.Disks {
 		node, report := view.Node(d.Node), reports[d.Node]
@@ -57,7 +93,10 @@ func stillUnchecked(g *cluster.Group, view *cluster.View, reports map[string]*cl
 		switch {
 		case report != nil && report.RanOld == d.Disk:
 			if d.Boot == 0 || slices.Contains(report.OldBoots, d.Boot) {
-				next.Margin, lost = max(1, next.Margin-1), lost || next.Margin == 1
+				if next.Margin == 1 {
+					old = d.Disk
+				}
+				next.Margin = max(1, next.Margin-1)
 			}
 		case node == nil || node.Retired || report != nil && report.Disk != d.Disk: // It may have been old, but that can never be shown.
 			next.Margin = max(1, next.Margin-1)
@@ -69,7 +108,7 @@ func stillUnchecked(g *cluster.Group, view *cluster.View, reports map[string]*cl
 			next.Disks = append(next.Disks, d)
 		}
 	}
-	return next, lost
+	return next, old
 }
 
 // mendingFrom returns a record that has the disks of some members too, whichever of their boots proves old.
@@ -89,4 +128,20 @@ func mendingFrom(u cluster.Unchecked, members []cluster.Member, margin int, view
 		}
 	}
 	return u
+}
+
+// unchecked returns the record with which the group is rebuilt. It has the disks of the copies that pass for whole.
+func (a assessment) unchecked(view *cluster.View) cluster.Unchecked {
+	var whole []cluster.Member
+	for _, r := range slices.Concat(a.running, a.aside) {
+		if r.Whole {
+			whole = append(whole, cluster.Member{Node: r.node, Disk: a.reports[r.node].Disk})
+		}
+	}
+	u := a.group.Unchecked
+	if view.Format < cluster.FormatUnchecked || !a.group.Live || whole == nil {
+		return u
+	}
+	u.Disks = slices.Clone(u.Disks)
+	return mendingFrom(u, whole, max(1, len(whole)+1-a.half()), view, a.reports)
 }

@@ -38,6 +38,12 @@ var forgettingBugs = []bug{
 	{"a member that is replaced unseen was sound", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneIsReplacedBeforeTheOtherIsExposed"), []edit{
 		{"role/control/unchecked.go", "(report == nil || report.Unchecked)", "false"},
 	}},
+	{"a survivor is taken for checked", directed(trialFolder, "TestASurvivorThatProvesOldAfterItsGroupWasRebuiltShowsALoss"), []edit{
+		{"role/control/recover.go", "g.Unchecked = a.unchecked(d.view)", "_ = a"},
+	}},
+	{"a member that left without control was sound", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneIsReplacedAndTheOtherExposedWithoutControl"), []edit{
+		{"role/control/unchecked.go", "old = cmp.Or(old, g.Members[exposed].Disk)", "old = cmp.Or(old)"},
+	}},
 	{"a crash undoes an exposure", directed("replication/consensus", "TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain"), []edit{
 		{"replication/consensus/exposure.go", "if !m.remembers(seen.Before) {", "if seen.Nonce == m.own.Nonce {"},
 	}},

@@ -161,11 +161,7 @@ func exposeOneByOne(test *testing.T, meanwhile func(_ *trial, second *host)) {
 // Only control's leader has seen the disks get further, and it is away. The first is never exposed, since it is lost.
 func TestTwoOldDisksShowALossThoughOneIsReplacedBeforeTheOtherIsExposed(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
-		stores, observer := t.with(cluster.Store), t.leading(cluster.ControlGroup)
-		mend := t.putTwoDisksBackUnseen()
-		t.takeDown(observer, true)
-		mend()
-		t.Sleep(4 * witnessTime)
+		stores, observer := t.with(cluster.Store), t.putTwoDisksBackWhileTheirObserverIsAway()
 		t.lose(stores[0])
 		t.addHost("", cluster.Store)
 		t.Sleep(2 * witnessTime)
