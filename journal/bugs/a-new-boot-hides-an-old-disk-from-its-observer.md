@@ -16,5 +16,7 @@ The earlier test of this path had a disk that forgot a whole boot, whose mark is
 
 **Cost.** One more mark in memory for each disk. A single old disk that went unnoticed is now replaced more often when control returns.
 
-**What is left.** That mark is not stored. It is lost if the observer or the node restarts within the second between the report and the question.
-A fellow member that has seen the mark but has none of the forgotten entries can still miss the rollback. Neither case has been shown.
+**Second fix.** That mark was not stored, and the next boot replaced it. So it was lost if the observer or the node restarted between the report and the answer. That is a second as a rule, but lasts as long as a link loses control's answers.
+`TestTwoOldDisksShowALossThoughNodesRestartBeforeControlHasAnswered` showed a silent loss in both ways. From cluster format 6 an observer stores the marks of a disk's last 8 boots, and the node compares them all. They have a note of their own, which is written once for each boot, so the write path pays nothing.
+
+**What is left.** A node that boots nine times, with control hearing of each and no answer getting through. A fellow member that has seen the mark but has none of the forgotten entries can also miss the rollback, which has not been shown.

@@ -61,10 +61,12 @@ func (m *marks) noteExposure(disk uint64, observer string) {
 	}
 }
 
-// furthest returns the mark in an answer of control by which to judge the disk. The later one may be of a boot that ran unexposed.
+// furthest returns the mark in an answer of control by which to judge the disk. The later ones may be of boots that ran unexposed.
 func (m *marks) furthest(seen markAnswer) cluster.Mark {
-	if !m.remembers(seen.Before) {
-		return seen.Before
+	for _, mark := range append(slices.Clip(seen.Replaced), seen.Before) {
+		if !m.remembers(mark) {
+			return mark
+		}
 	}
 	return seen.Mark
 }

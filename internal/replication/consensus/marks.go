@@ -30,15 +30,16 @@ const (
 	// lateAskPause is the pause between questions once the node runs without a peer's answer.
 	lateAskPause = time.Second
 	bootsKept    = 256
+	// An observer keeps the last marks of so many earlier boots of a disk, since its answers may be lost while the node restarts.
+	replacedKept = 8
 )
 
 type marks struct {
 	mu      sync.Mutex
 	earlier []cluster.Mark // where this disk's earlier boots ended
 	own     cluster.Mark   // zero until the disk is cleared
-	seen    map[uint64]cluster.Mark
-	// before has the mark that each disk had here until one of a later boot came.
-	before  map[uint64]cluster.Mark
+	seen    map[uint64]markAnswer
+	// unsaved has the disks whose marks have changed. It is true for those whose Replaced has too, which is seldom.
 	unsaved map[uint64]bool
 	leaving uint64 // the disk that is being given up
 	// unasked are the observers that have not answered in this boot or, until the disk is cleared, in the one before. Each has the
@@ -53,11 +54,12 @@ func (m *marks) load(n *durable.Notes, self durable.Identity, synced uint64) {
 	}
 	m.exposure = self.Exposure
 	n.Read(unaskedKey, &m.unasked)
-	m.seen, m.before, m.unsaved = map[uint64]cluster.Mark{}, map[uint64]cluster.Mark{}, map[uint64]bool{}
+	m.seen, m.unsaved = map[uint64]markAnswer{}, map[uint64]bool{}
 	for _, key := range n.Keys(markKey) {
-		var mark cluster.Mark
-		n.Read(key, &mark)
-		m.seen[mark.Disk] = mark
+		var seen markAnswer
+		n.Read(key, &seen.Mark)
+		n.Read(fmt.Sprint(replacedKey, seen.Disk), &seen.Replaced)
+		m.seen[seen.Disk] = seen
 	}
 }
 
@@ -90,12 +92,16 @@ func (h *Host) NoteMark(mark cluster.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// Two boots with one number are two copies of one disk. The first seen stays, to expose the other.
-	old := m.seen[mark.Disk]
-	if old.Disk != 0 && mark.Boot > old.Boot {
-		m.before[mark.Disk] = old
+	seen := m.seen[mark.Disk]
+	if seen.Disk != 0 && mark.Boot > seen.Boot {
+		if seen.Before = seen.Mark; h.view.Load().Format >= cluster.FormatUnchecked {
+			seen.Replaced = slices.Concat(seen.Replaced[max(0, len(seen.Replaced)+1-replacedKept):], []cluster.Mark{seen.Mark})
+			m.unsaved[mark.Disk] = true
+		}
 	}
-	if mark.Disk != 0 && (mark.Boot > old.Boot || mark.Nonce == old.Nonce && mark.Synced > old.Synced) {
-		m.seen[mark.Disk], m.unsaved[mark.Disk] = mark, true
+	if mark.Disk != 0 && (mark.Boot > seen.Boot || mark.Nonce == seen.Nonce && mark.Synced > seen.Synced) {
+		seen.Mark = mark
+		m.seen[mark.Disk], m.unsaved[mark.Disk] = seen, m.unsaved[mark.Disk]
 	}
 }
 
@@ -121,7 +127,10 @@ func (h *Host) writeWithMarks(entries []wal.Entry, notes []wal.Note, done func()
 // takeUnsaved returns a note for each mark that has changed. The caller must write them before it releases the lock.
 func (m *marks) takeUnsaved() (notes []wal.Note) {
 	for _, id := range slices.Sorted(maps.Keys(m.unsaved)) {
-		notes = append(notes, durable.Note(fmt.Sprint(markKey, id), m.seen[id]))
+		if m.unsaved[id] {
+			notes = append(notes, durable.Note(fmt.Sprint(replacedKey, id), m.seen[id].Replaced))
+		}
+		notes = append(notes, durable.Note(fmt.Sprint(markKey, id), m.seen[id].Mark))
 	}
 	clear(m.unsaved)
 	return notes
@@ -133,6 +142,8 @@ type markAnswer struct {
 	// Before is the mark of an earlier boot. A node that has started without this observer's answer may
 	// send it a new mark before it asks again.
 	Before cluster.Mark `json:",omitzero"`
+	// Replaced has that and the ones before it, oldest first, from FormatUnchecked on. Unlike Before, it is stored.
+	Replaced []cluster.Mark `json:",omitempty"`
 }
 
 func (h *Host) serveMark(_ string, id uint64) (markAnswer, error) { return h.marks.answer(id), nil }
@@ -140,7 +151,7 @@ func (h *Host) serveMark(_ string, id uint64) (markAnswer, error) { return h.mar
 func (m *marks) answer(id uint64) markAnswer {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return markAnswer{Mark: m.seen[id], Before: m.before[id]}
+	return m.seen[id]
 }
 
 // remembers reports whether the disk still holds all that it held when a peer recorded the mark seen.

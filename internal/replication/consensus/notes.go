@@ -10,11 +10,12 @@ import (
 
 // The keys of the notes that only the host reads. Package durable has the others.
 const (
-	rosterKey  = "roster"
-	barredKey  = "barred"
-	unaskedKey = "unasked" // the observers that have not answered in this boot
-	markKey    = "mark/"   // and a disk
-	callerKey  = "node/"   // and a name given to SaveNote
+	rosterKey   = "roster"
+	barredKey   = "barred"
+	unaskedKey  = "unasked"   // the observers that have not answered in this boot
+	markKey     = "mark/"     // and a disk
+	replacedKey = "replaced/" // and a disk
+	callerKey   = "node/"     // and a name given to SaveNote
 )
 
 // SaveNote stores a small value durably. Like a vote, it is covered by the node's mark.

@@ -45,7 +45,10 @@ var forgettingBugs = []bug{
 		{"role/control/unchecked.go", "old = cmp.Or(old, g.Members[exposed].Disk)", "old = cmp.Or(old)"},
 	}},
 	{"a crash undoes an exposure", directed("replication/consensus", "TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain"), []edit{
-		{"replication/consensus/exposure.go", "if !m.remembers(seen.Before) {", "if seen.Nonce == m.own.Nonce {"},
+		{"replication/consensus/exposure.go", "if !m.remembers(mark) {", "if seen.Nonce == m.own.Nonce {"},
+	}},
+	{"a restart hides the mark that exposes a disk", directed(trialFolder, "TestTwoOldDisksShowALossThoughNodesRestartBeforeControlHasAnswered"), []edit{
+		{"replication/consensus/marks.go", "if m.unsaved[id] {", "if false {"},
 	}},
 	{"shelve no volume of an old view", directed(trialFolder, "TestFoldedSchemesComeBackFromTheViewOnAnOldDisk"), []edit{
 		{"role/control/machine.go", "m.shelveUpTo(view.Timeline, next.Timeline.Past())", "m.shelveUpTo(view.Timeline, map[bool]*cluster.View{true: next, false: view}[next.Incarnation == view.Incarnation].Timeline.Past())"},

@@ -81,3 +81,25 @@ func TestTwoOldDisksShowALossThoughOneIsReplacedAndTheOtherExposedWithoutControl
 		}
 	})
 }
+
+// Control hears of the new boots, and its answers are lost. It must still know how far the old ones had got.
+func TestTwoOldDisksShowALossThoughNodesRestartBeforeControlHasAnswered(test *testing.T) {
+	for _, role := range []cluster.Role{cluster.Control, cluster.Store} {
+		test.Run(string(role), func(test *testing.T) {
+			play(test, controlApart(3), func(t *trial) {
+				mend := t.putTwoDisksBackUnseen()
+				mendAnswers := t.cutWhere(func(from, to *host) bool { return from.Has(cluster.Control) && to.Has(cluster.Store) })
+				mend()
+				for range 2 {
+					t.Sleep(6 * witnessTime)
+					t.restart(t.with(role), time.Second)
+				}
+				t.Sleep(6 * witnessTime)
+				mendAnswers()
+				if t.Sleep(10 * witnessTime); !t.declaresLoss() {
+					test.Error("no loss is declared")
+				}
+			})
+		})
+	}
+}
