@@ -37,5 +37,6 @@ A node reports a disk that had run before it was exposed. It keeps on disk who h
 - Control began to replace the first, and went down. The group finished that by itself, and the second was exposed. Control then met two bad members at once in a group that had its majority, and had listed neither.
   It now declares the loss if a bad member that it has not listed has left, and another has run as an old copy. A silent member that is leaving is not listed after such an exposure, or the order of the first reports would decide.
 
+My first form of that rule gave one old disk a false loss, on seed 11000000001. Control had replaced its member before it knew of the new identity, so one node had two bad members. They must now be on different nodes.
 Listing the disks whenever a member begins to leave would cover the second too. But one old disk beside a dead store would then give a false loss, though the group goes on only once that store is back.
 `TestASurvivorThatProvesOldAfterItsGroupWasRebuiltShowsALoss` and `TestTwoOldDisksShowALossThoughOneIsReplacedAndTheOtherExposedWithoutControl` have planted bugs. The cost is two more revisions of a rebuilt group's record.

@@ -92,16 +92,16 @@ func (h *Host) NoteMark(mark cluster.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// Two boots with one number are two copies of one disk. The first seen stays, to expose the other.
-	seen := m.seen[mark.Disk]
+	seen, replaced := m.seen[mark.Disk], m.unsaved[mark.Disk]
 	if seen.Disk != 0 && mark.Boot > seen.Boot {
 		if seen.Before = seen.Mark; h.view.Load().Format >= cluster.FormatUnchecked {
 			seen.Replaced = slices.Concat(seen.Replaced[max(0, len(seen.Replaced)+1-replacedKept):], []cluster.Mark{seen.Mark})
-			m.unsaved[mark.Disk] = true
+			replaced = true
 		}
 	}
 	if mark.Disk != 0 && (mark.Boot > seen.Boot || mark.Nonce == seen.Nonce && mark.Synced > seen.Synced) {
 		seen.Mark = mark
-		m.seen[mark.Disk], m.unsaved[mark.Disk] = seen, m.unsaved[mark.Disk]
+		m.seen[mark.Disk], m.unsaved[mark.Disk] = seen, replaced
 	}
 }
 

@@ -57,11 +57,11 @@ func ranOld(m cluster.Member, report *cluster.Report) bool {
 
 // leftBefore reports whether a bad member may have left the group's log before another was exposed. A group finishes a change of
 // members by itself, so control may first hear of both at once, with no disk listed. Had it known of the exposure first, it would
-// have listed the one that leaves.
+// have listed the one that leaves. Two members on one node have only one bad disk.
 func leftBefore(exposed cluster.Member, g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report, leader groupLeader) bool {
 	return slices.ContainsFunc(g.Members, func(m cluster.Member) bool {
 		listed := slices.ContainsFunc(g.Unchecked.Disks, func(d cluster.NodeDisk) bool { return d.Disk == m.Disk })
-		first := m.Replica != exposed.Replica && (!exposed.Leaving || m.Since < exposed.Since)
+		first := m.Node != exposed.Node && (!exposed.Leaving || m.Since < exposed.Since)
 		return first && !listed && hasLeft(m, leader) && isBad(m, view, reports[m.Node], leader)
 	})
 }
