@@ -95,7 +95,16 @@ func (s *Snapshot) closed() annex.Closed {
 	for _, b := range v.Closed {
 		onTime = append(onTime, annex.SourceOf(b.Reader))
 	}
-	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.Fields(), OnTime: onTime, Annexes: s.annexes}
+	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.Fields(), OnTime: onTime, Annexes: s.annexes, SilentFrom: s.engine.silentFrom}
+}
+
+// silentFrom is the window's SilentFrom, and reports false if the engine is closed.
+func (e *Engine) silentFrom(points *batch.Points, times []int64) bool {
+	if !e.enter() {
+		return false
+	}
+	defer e.leave()
+	return e.window.SilentFrom(points, times)
 }
 
 // Recognize compares the salvaged points whose outcome is TooOld with all of hot time, and stores none. An outcome becomes Repeat if the

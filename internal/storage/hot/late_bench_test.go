@@ -127,7 +127,7 @@ func (l *lateLife) trickle() {
 // deliverFleet sends the first rounds of a full-size group's backlog in order of time, in requests of one round of a collector.
 // Scattered ids fall into 80 partitions.
 func (l *lateLife) deliverFleet(id func(meter uint64) []byte) {
-	const collectors, meters, rounds = 120, 5000, 8
+	const collectors, meters, rounds = 120, 5000, 24
 	l.known = annex.NewVacancies(10 * *vacancyBytes)
 	pts, random := &batch.Points{Fields: testFields}, rand.New(rand.NewPCG(1, 2))
 	for request := range int64(rounds * collectors) {

@@ -27,6 +27,9 @@ type Closed struct {
 	Fields  int
 	OnTime  []Source
 	Annexes *Version
+	// SilentFrom sets, for each of at most siftGroup points, a time from which on the window has never had a point of its meter. It reports
+	// whether it could. It may be nil.
+	SilentFrom func(points *batch.Points, times []int64) bool
 }
 
 // A Batch is some late points, and what judging them needs.
@@ -50,39 +53,31 @@ type Batch struct {
 // shut is TooOld, and one that lacks a claim which it needs is Unavailable. It returns the posting that makes the Stored ones true, or nil if
 // there are none. The outcomes hold once that has taken effect or, if there is none, once all the postings ahead have.
 func (g Closed) Compare(b Batch) (*entry.Posting, error) {
-	places := make([]int32, 0, b.Points.Len())
-	for i, time := range b.Points.Times {
-		switch {
-		case time < g.Catalog.PostableFrom():
-			b.Outcomes[i] = point.TooOld
-		case !g.mayPost(b.Points, i, b.origin(i)):
-			b.Outcomes[i] = point.Unavailable
-		default:
-			places = append(places, int32(i))
-		}
-	}
 	if slices.ContainsFunc(b.Origins, func(o Origin) bool { return o.Version.Replaces() }) {
 		b.Known = nil // It takes stored values for final. It will forget them at the next batch, since it has missed this posting.
 	}
 	// A later row of a point stands for the earlier ones. So it needs a column for each of their fields, and the sources are in order of posting.
 	expected, files := g.after(b.Ahead)
-	c := newComparison(b.Points, places, max(g.Fields, b.Points.Fields, mostFields(files)), b.Job)
 	sources, known := slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
-	known.follow(expected)
+	known.follow(expected, g.Floor)
 	for _, f := range files {
 		s := SourceOf(f.points)
 		s.filter, s.seen = known.filters.of(f), f.PostedFrom > known.seenAfter
 		sources = append(sources, s)
 	}
 	known.filters.dropUnused()
-	if err := c.lookUp(sources, known, g.Floor); err != nil {
+	sifted := sieves.Get().(*sieve)
+	defer sieves.Put(sifted)
+	sifted.sift(&g, &b, known)
+	c := newComparison(b.Points, sifted, max(g.Fields, b.Points.Fields, mostFields(files)), b.Job)
+	if err := c.lookUp(sources, known, sifted.vacancies, g.Floor); err != nil {
 		return nil, err
 	}
 	edited, err := c.lookUpEdits(&g.Catalog.Edited, files)
 	if err != nil {
 		return nil, err
 	}
-	posting, body, err := c.decide(&b, edited, g.dating(&b, expected))
+	posting, body, err := c.decide(&b, sifted, edited, g.dating(&b, expected))
 	if posting != nil {
 		posting.After = expected.Postings
 		posting.Posted = justAfter(max(b.Now-1, g.Floor-1, posting.Date-1, body.To-1, expected.Posted))
@@ -111,7 +106,7 @@ func mostFields(files []*File) (fields int) {
 	return fields
 }
 
-// comparison is the state of Compare.
+// comparison is the state of Compare for the points that are not plain.
 type comparison struct {
 	points *batch.Points // a copy of those to judge, in order of meter, time and place
 	places []int32       // of those in their batch
@@ -129,19 +124,19 @@ type comparison struct {
 	seenBelow []int64       // by meter, that of its vacancy before this batch
 }
 
-func newComparison(all *batch.Points, places []int32, fields int, job *admit.Job) *comparison {
-	sortPlaces(all, places)
+func newComparison(all *batch.Points, sifted *sieve, fields int, job *admit.Job) *comparison {
+	places, points := sifted.others, new(batch.Points)
+	sifted.sortPlaces(all, places)
 	job.Yield()
-	points := pickPoints(all, places)
+	pickPoints(points, all, places)
 	c := &comparison{points: points, fields: fields, job: job, places: places}
 	most := len(places) + 1
 	c.meters, c.hashes, c.starts, c.firsts = make([]string, 0, most), make([]uint64, 0, most), make([]int, 0, most), make([]int, 0, most)
 	c.times, c.under = make([]int64, 0, most), make([]uint32, 0, most)
-	// The vacancies read the meters in order of arrival, so their ids stay in that order.
-	ids, idEnds := string(all.IDs), pick(all.IDEnds, places)
+	ids := string(points.IDs)
 	for at, time := range points.Times {
 		if id := points.Meter(at); at == 0 || !bytes.Equal(id, points.Meter(at-1)) {
-			end := int(idEnds[at])
+			end := int(points.IDEnds[at])
 			c.meters, c.starts, c.firsts = append(c.meters, ids[end-len(id):end]), append(c.starts, len(c.times)), append(c.firsts, at)
 			c.hashes = append(c.hashes, xxhash.Sum64(id))
 		} else if c.times[len(c.times)-1] == time {
@@ -154,29 +149,18 @@ func newComparison(all *batch.Points, places []int32, fields int, job *admit.Job
 	return c
 }
 
-// byArrival returns the numbers of the meters in the order in which the batch has their earliest points.
-func (c *comparison) byArrival() []int32 {
-	if len(c.places) == 0 {
-		return nil
-	}
-	order := slices.Repeat([]int32{-1}, int(slices.Max(c.places))+1)
-	for m := range c.meters {
-		order[c.places[c.firsts[m]]] = int32(m)
-	}
-	return slices.DeleteFunc(order, func(m int32) bool { return m < 0 })
-}
-
 func (c *comparison) row(n int) []point.Value { return c.stored[n*c.fields:][:c.fields] }
 
 func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.starts[m+1]] }
 
-// decide sets the outcomes, and returns a posting of the rows that they change, or nil. It also describes the posting's body.
-func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.Posting, block.Info, error) {
-	var body bytes.Buffer
-	w := newRowWriter(&body, c.fields, int64(len(c.times)))
+// decide sets the outcomes, and returns a posting of the rows that they change and of the plain points, or nil. It also describes the posting's body.
+func (c *comparison) decide(b *Batch, sifted *sieve, edited []editState, dates dating) (*entry.Posting, block.Info, error) {
+	body, plain := &sifted.body, sifted.sortPlain(b)
+	body.Reset()
+	w := newRowWriter(body, c.fields, int64(len(c.times)+plain.Len()))
 	w.file.Link()
 	w.file.WithoutGuides() // A posting is small, and is soon merged.
-	if 2*len(c.meters) > len(c.times) {
+	if 2*(len(c.meters)+sifted.plainMeters) > len(c.times)+plain.Len() {
 		w.file.WithoutTotals() // Its rows are mostly lone, and such rows seldom share enough cells.
 	}
 	origins, changes := make([]Origin, len(c.places)), recorder{given: b.History}
@@ -186,6 +170,7 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 	for m := range c.meters {
 		at := c.firsts[m]
 		id := c.points.Meter(at)
+		plain.writeBelow(id, w, &dates, c.job)
 		for n := c.starts[m]; n < c.starts[m+1]; n++ {
 			row := c.row(n)
 			prior, state := fieldsOf(row), editState{}
@@ -203,8 +188,8 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 				b.Outcomes[c.places[at]], changed = outcome, changed || outcome == point.Stored
 			}
 			if changed {
-				posted, plain := dates.column(c.times[n], prior, state), prior == 0 && state.version == point.Version{}
-				if lone := plain && len(c.timesOf(m)) == 1; !lone || !w.addLone(id, c.under[n], c.times[n], row, posted) {
+				posted, ordinary := dates.column(c.times[n], prior, state), prior == 0 && state.version == point.Version{}
+				if lone := ordinary && len(c.timesOf(m)) == 1; !lone || !w.addLone(id, c.under[n], c.times[n], row, posted) {
 					w.addPoint(id, c.under[n], c.times[n], row, fieldsOf(row), prior, state.version, posted)
 				}
 			}
@@ -213,14 +198,15 @@ func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.
 			}
 		}
 	}
+	plain.writeBelow(nil, w, &dates, c.job)
 	info, err := w.close()
 	if err == nil {
-		err = changes.appendTo(&body)
+		err = changes.appendTo(body)
 	}
 	if err != nil || w.points+w.amends == 0 {
 		return nil, info, err
 	}
-	return &entry.Posting{Date: dates.date, PunctualFrom: dates.punctualFrom, Points: w.points, Amends: w.amends, Body: body.Bytes()}, info, nil
+	return &entry.Posting{Date: dates.date, PunctualFrom: dates.punctualFrom, Points: w.points, Amends: w.amends, Body: bytes.Clone(body.Bytes())}, info, nil
 }
 
 func fieldsOf(row []point.Value) (set point.FieldSet) {

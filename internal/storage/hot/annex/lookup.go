@@ -30,25 +30,28 @@ func SourceOf(file *block.Reader[point.Series]) Source {
 	return Source{From: info.From, To: info.To, Scan: file.Scan, deep: file.Meters() > 0 && info.Rows > deepRows*file.Meters()}
 }
 
-// lookUp finds what the group has of the points, and brings the vacancies up to date as if all were stored.
-func (c *comparison) lookUp(sources []Source, known *Vacancies, floor int64) error {
+// lookUp finds what the group has of the points, and brings the vacancies up to date as if all were stored. It is given the number of the
+// vacancy for each place of the batch.
+func (c *comparison) lookUp(sources []Source, known *Vacancies, numbers []uint32, floor int64) error {
 	var unknown, inOrder []int
 	c.seenBelow = make([]int64, len(c.meters))
 	// A meter has a step only if it is to get a new expectation.
-	vacancies, steps := known.of(c.meters, c.byArrival()), make([]int64, len(c.meters))
+	vacancies, steps := make([]*vacancy, len(c.meters)), make([]int64, len(c.meters))
+	for m := range vacancies {
+		vacancies[m] = known.at(numbers[c.places[c.firsts[m]]])
+	}
 	for m, v := range vacancies {
 		times := c.timesOf(m)
 		first, last := times[0], times[len(times)-1]
-		if vacant := v.last < first && last < v.until; !vacant {
-			if v.until = 0; !c.takeExpected(m, known.expected(v)) {
-				if unknown = append(unknown, m); v.last < first && first < v.last+inOrderGap {
-					if inOrder = append(inOrder, m); v.repeated && known.expectAnew(v) {
-						steps[m] = (last - v.last) / int64(len(times))
-					}
+		if v.marks&missed != 0 && !c.takeExpected(m, known.expected(v)) {
+			if unknown = append(unknown, m); v.last < first && first < v.last+inOrderGap {
+				if inOrder = append(inOrder, m); v.repeated && known.expectAnew(v) {
+					steps[m] = (last - v.last) / int64(len(times))
 				}
 			}
 		}
-		c.seenBelow[m], v.seenBelow, v.last = v.seenBelow, max(v.seenBelow, last+1), last
+		c.seenBelow[m], v.marks = v.seenBelow, 0
+		v.see(last)
 	}
 	err := c.findStored(sources, unknown, steps, func(m int, later *point.Series) {
 		known.expected(vacancies[m]).learn(later, vacancies[m].last, steps[m])
@@ -102,7 +105,8 @@ func (c *comparison) findVacancies(sources []Source, meters []int, vacancies []*
 		return true
 	})
 	for i := 0; i < len(meters) && err == nil; i++ {
-		vacancies[meters[i]].until = until[meters[i]]
+		v := vacancies[meters[i]]
+		v.gap = gap{top: v.last, until: until[meters[i]]}
 	}
 	return err
 }

@@ -6,15 +6,16 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // sortPlaces orders the places of some points by meter and time. Those of the same point keep their order.
-func sortPlaces(points *batch.Points, places []int32) {
-	keys := make([]sortKey, len(places))
+func (s *sorter) sortPlaces(points *batch.Points, places []int32) {
+	s.points, s.keys, s.spare = points, column.Resized(s.keys, len(places)), column.Resized(s.spare, len(places))
+	keys := s.keys
 	for at, i := range places {
 		keys[at] = sortKey{point.LeadKey(points.Meter(int(i))), i}
 	}
-	s := sorter{points, make([]sortKey, len(keys))}
 	s.deal(keys)
 	for at, k := range keys {
 		places[at] = k.place
@@ -30,8 +31,8 @@ type sortKey struct {
 // A sorter is a merge sort that leaves alone what is in order already. A batch is a few requests, each of which is often sorted or
 // nearly so, and slices.SortFunc gains nothing from that. See journal/backlog-at-full-size.md.
 type sorter struct {
-	points *batch.Points
-	spare  []sortKey
+	points      *batch.Points
+	keys, spare []sortKey
 }
 
 func (s *sorter) less(a, b sortKey) bool {
@@ -104,25 +105,30 @@ func (s *sorter) sort(keys []sortKey) {
 
 // pickPoints copies the points at some places, in that order. The cache misses of these short loops overlap, so they cost less than
 // one miss after another in the long loops that follow.
-func pickPoints(all *batch.Points, places []int32) *batch.Points {
-	picked := &batch.Points{
-		Fields: all.Fields, Partitions: pick(all.Partitions, places), Times: pick(all.Times, places),
-		Values: make([]point.Value, 0, len(places)*all.Fields), IDs: make([]byte, 0, len(all.IDs)), IDEnds: make([]uint32, len(places)),
+func pickPoints(picked, all *batch.Points, places []int32) {
+	idBytes := 0
+	picked.Reset(all.Fields)
+	picked.Extend(len(places), len(all.IDs))
+	for at, i := range places {
+		idBytes += len(all.Meter(int(i)))
+		picked.IDEnds[at] = uint32(idBytes)
 	}
-	for _, i := range places {
-		picked.Values = append(picked.Values, all.ValuesOf(int(i))...)
+	pick(picked.Partitions, all.Partitions, places)
+	pick(picked.Times, all.Times, places)
+	for at, i := range places {
+		row := picked.ValuesOf(at)
+		for field, value := range all.ValuesOf(int(i)) {
+			row[field] = value
+		}
 	}
 	for at, i := range places {
-		picked.IDs = append(picked.IDs, all.Meter(int(i))...)
-		picked.IDEnds[at] = uint32(len(picked.IDs))
+		copy(picked.Meter(at), all.Meter(int(i)))
 	}
-	return picked
+	picked.Truncate(len(places))
 }
 
-func pick[T any](all []T, places []int32) []T {
-	picked := make([]T, len(places))
+func pick[T any](picked, all []T, places []int32) {
 	for at, i := range places {
 		picked[at] = all[i]
 	}
-	return picked
 }

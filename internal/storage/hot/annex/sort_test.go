@@ -31,7 +31,7 @@ func TestPlacesAreSortedAsByAStableSort(t *testing.T) {
 		slices.SortStableFunc(want, func(a, b int32) int {
 			return cmp.Or(bytes.Compare(points.Meter(int(a)), points.Meter(int(b))), cmp.Compare(points.Times[a], points.Times[b]))
 		})
-		if sortPlaces(points, places); !slices.Equal(places, want) {
+		if new(sorter).sortPlaces(points, places); !slices.Equal(places, want) {
 			t.Fatalf("%d points are in the order %v, want %v", size, places, want)
 		}
 	}

@@ -19,6 +19,7 @@ func (w *Window) load() {
 	defer v.Release()
 	defer w.loaded.Store(true)
 	w.blindBelow = v.filesBelow
+	v.live().table.knownFrom = max(w.Floor(), w.blindBelow)
 	if v.saved.History == "" {
 		return
 	}
@@ -32,6 +33,7 @@ func (w *Window) load() {
 	t := newTable(&w.cfg, loader.Table)
 	t.foreign.reset(v.saved.Identity, t.Len())
 	t.cohorts, w.blindBelow = v.saved.Cohorts, v.saved.BlindBelow
+	t.knownFrom = max(w.Floor(), w.blindBelow)
 	w.update(func(next *contents) {
 		next.memtables = append(slices.Clone(next.memtables[:len(next.memtables)-1]), newMemtable(&w.cfg, t))
 	})

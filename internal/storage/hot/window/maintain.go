@@ -114,6 +114,7 @@ func (w *Window) nextTable(t *table) *table {
 		return t
 	}
 	next := newTable(&w.cfg, thinned)
+	next.knownFrom = max(t.knownFrom, w.Floor())
 	t.count(w.cfg.Shared, 0)
 	w.count(next)
 	return next

@@ -127,5 +127,22 @@ func (w *Window) Strangers(call *sheet.Call) (places []int) {
 	return places
 }
 
+// SilentFrom sets, for each of at most meters.Group points, a time from which on the window has never had a point of its meter. It reads
+// no file, and reports whether it could tell.
+func (w *Window) SilentFrom(pts *batch.Points, times []int64) (told bool) {
+	w.withTable(func(t *table) {
+		var buffer [meters.Group]uint32
+		numbers := buffer[:len(times)]
+		w.readLocked(func() {
+			t.Number(pts, numbers)
+			for i, number := range numbers {
+				times[i] = max(t.knownFrom, t.Until(number))
+			}
+		})
+		told = true
+	})
+	return told
+}
+
 // Loaded reports whether Strangers can tell.
 func (w *Window) Loaded() bool { return w.loaded.Load() }

@@ -17,6 +17,8 @@ type table struct {
 	naming   sync.RWMutex
 	identity uint64 // of its numbers, for sheets; never 0
 	foreign  translation
+	// knownFrom is the time from which on it knows of every point that the window has had.
+	knownFrom int64
 	// cohorts names the files of each of the table's first lists. Only a flush uses it.
 	cohorts []Cohort
 	// rewritten is how many ids have gone into the files of newcomers since those of the main cohort were written.

@@ -130,6 +130,14 @@ type history struct {
 // SaveMemory sets whether the table is short of memory. It then forgets some gaps of a long outage, whose points are looked up.
 func (t *Table) SaveMemory(scant bool) { t.scant = scant }
 
+// Until returns a time above all that have been noted of a meter, which may be None.
+func (t *Table) Until(number uint32) int64 {
+	if number == None {
+		return 0
+	}
+	return t.states.At(number).until
+}
+
 // UsualStep returns the step that nine in ten of the points keep within, by a sample. A loaded meter with too long a step has its late
 // points looked up, so the meters that report most count most.
 func (t *Table) UsualStep() uint8 {
