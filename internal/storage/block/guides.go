@@ -1,7 +1,6 @@
 package block
 
 import (
-	"bytes"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
@@ -65,10 +64,12 @@ func newGuidesBuilder(sink *pageSink, codec *decoder) *guidesBuilder {
 }
 
 // add notes the next chunk, whose points are nil if it was copied without decoding.
-func (g *guidesBuilder) add(chunk *record, points *column.Points) {
-	if meter := chunk.key.meter; !bytes.Equal(meter, g.last.key.meter) {
-		g.endMeter(false)
-		g.beginMeter(meter)
+func (g *guidesBuilder) add(chunk *record, points *column.Points, newMeter bool) {
+	if newMeter {
+		if g.meters++; g.roster != nil || g.lasts != nil || !g.chosen {
+			g.endMeter(false)
+			g.beginMeter(chunk.key.meter)
+		}
 	}
 	if g.lasts == nil {
 		return
@@ -98,7 +99,6 @@ func (g *guidesBuilder) beginMeter(meter []byte) {
 		g.run = append(append(g.run, byte(shared), byte(len(meter)-shared)), meter[shared:]...)
 	}
 	g.last.key.meter = append(g.last.key.meter[:0], meter...)
-	g.meters++
 }
 
 func (g *guidesBuilder) choose(guide *treeBuilder, share, pageBytes int) *treeBuilder {

@@ -26,7 +26,7 @@ func columnsIn(r *Reader[point.Series], from, to int64, keep func(meter []byte, 
 			}
 			return room[start:]
 		}
-		piece := Columns{slices.Clone(c.Meter), c.Partition, column.Points{Times: kept(c.Times), Fields: c.Fields}}
+		piece := Columns{Meter: slices.Clone(c.Meter), Partition: c.Partition, Points: column.Points{Times: kept(c.Times), Fields: c.Fields}}
 		for _, own := range c.Columns {
 			piece.Columns = append(piece.Columns, column.Scaled{Integers: kept(own.Integers), Scale: own.Scale})
 		}

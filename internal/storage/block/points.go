@@ -13,6 +13,8 @@ type Columns struct {
 	Meter     []byte
 	Partition uint32
 	column.Points
+	// Row is nil unless the piece comes from ScanRows. It then has the values of its only row, in place of Columns.
+	Row []point.Value
 }
 
 // AsColumns returns a Reader of the same file whose scans yield Columns. Those leave out the fields that a selector skips.

@@ -24,7 +24,8 @@ type Writer[T Raw] struct {
 	codec encoder
 	info  Info
 
-	pending T     // rows that are not yet a chunk; with no rows, it still names the last meter
+	pending T     // rows that are not yet a chunk
+	holding bool  // there are some
 	last    int64 // the time of the last row
 	chunk   record
 	row     []byte // the body of AddRow's chunk
@@ -67,13 +68,13 @@ func (w *Writer[T]) Add(piece *T) error {
 	if w.err != nil || len(times) == 0 {
 		return w.err
 	}
-	lastMeter, lastPartition, held := w.shape.header(&w.pending)
-	order := bytes.Compare(meter, lastMeter)
+	_, lastPartition, held := w.shape.header(&w.pending)
+	order := bytes.Compare(meter, w.lastMeter())
 	if err := w.check(piece, meter, times, order); err != nil {
 		w.err = err
 		return err
 	}
-	if order != 0 || partition != lastPartition {
+	if order != 0 || partition != lastPartition || !w.holding {
 		w.cutChunk(meter, partition)
 		held = nil
 	}
@@ -81,7 +82,7 @@ func (w *Writer[T]) Add(piece *T) error {
 	for from := 0; ; held = nil {
 		to := from + w.room(held, times[from:])
 		w.shape.extend(&w.pending, piece, from, to)
-		if to == len(times) {
+		if w.holding = true; to == len(times) {
 			return w.err
 		}
 		w.cutChunk(meter, partition)
@@ -91,13 +92,12 @@ func (w *Writer[T]) Add(piece *T) error {
 
 // AddMeter is Add for a piece with all the rows of its meter, and may change the piece. It spares a short one from being copied.
 func (w *Writer[T]) AddMeter(piece *T) error {
-	meter, partition, times := w.shape.header(piece)
-	lastMeter, _, _ := w.shape.header(&w.pending)
-	if w.err != nil || len(times) == 0 || len(times) > longChunk || bytes.Compare(meter, lastMeter) <= 0 {
+	meter, _, times := w.shape.header(piece)
+	if w.err != nil || len(times) == 0 || len(times) > longChunk || bytes.Compare(meter, w.lastMeter()) <= 0 {
 		return w.Add(piece)
 	}
 	if w.err = w.check(piece, meter, times, 1); w.err == nil {
-		w.cutChunk(meter, partition)
+		w.endChunk()
 		w.count(len(times), times[0], times[len(times)-1])
 		w.encode(piece)
 	}
@@ -107,21 +107,37 @@ func (w *Writer[T]) AddMeter(piece *T) error {
 // AddRow is AddMeter for a meter with one row, given the values of its fields. It spares making columns of those. It adds nothing and
 // reports false if the row needs them, or Add would refuse it.
 func (w *Writer[T]) AddRow(meter []byte, partition uint32, time int64, fields point.FieldSet, values []point.Value) bool {
-	lastMeter, _, _ := w.shape.header(&w.pending)
 	fits := len(meter) <= point.MaxMeterLen && time < math.MaxInt64 && fields&^point.FirstFields(w.info.Fields) == 0 && w.info.Fields <= point.FieldSetSize
-	if w.err != nil || w.totals != nil || !fits || bytes.Compare(meter, lastMeter) <= 0 {
+	if w.err != nil || w.totals != nil || !fits || bytes.Compare(meter, w.lastMeter()) <= 0 {
 		return false
 	}
 	var short bool
 	if w.row, short = column.AppendRow(w.row[:0], values); !short {
 		return false
 	}
-	w.cutChunk(meter, partition)
-	chunk := record{key: key{meter, time}, partition: partition, body: w.row}
+	w.endChunk()
+	var chunk record
+	chunk.key.meter, chunk.key.time, chunk.partition, chunk.body = meter, time, partition, w.row
 	chunk.setFields(fields, w.info.Fields)
 	w.count(1, time, time)
-	w.addChunk(&chunk, nil)
+	w.addChunkOf(&chunk, nil, true)
 	return true
+}
+
+// lastMeter returns the meter of the last row, which is empty before the first.
+func (w *Writer[T]) lastMeter() []byte {
+	if !w.holding {
+		return w.chunks.levels[0].last.meter
+	}
+	meter, _, _ := w.shape.header(&w.pending)
+	return meter
+}
+
+// endChunk encodes the pending rows, if there are any.
+func (w *Writer[T]) endChunk() {
+	if w.holding {
+		w.cutChunk(nil, 0)
+	}
 }
 
 // longChunk is the length from which a chunk's header costs little. A chunk ends when it is full, or when it is
@@ -194,6 +210,7 @@ func (w *Writer[T]) count(rows int, first, last int64) {
 // cutChunk encodes the pending rows, and makes room for those of a meter and partition.
 func (w *Writer[T]) cutChunk(nextMeter []byte, nextPartition uint32) {
 	w.encode(&w.pending)
+	w.holding = false
 	w.shape.reset(&w.pending, nextMeter, nextPartition, w.info.Fields)
 }
 
@@ -221,9 +238,13 @@ func (w *Writer[T]) keepsTotals() bool {
 
 // addChunk takes an encoded chunk, and its points if they are at hand.
 func (w *Writer[T]) addChunk(chunk *record, points *column.Points) {
+	w.addChunkOf(chunk, points, !bytes.Equal(chunk.key.meter, w.chunks.levels[0].last.meter))
+}
+
+func (w *Writer[T]) addChunkOf(chunk *record, points *column.Points, newMeter bool) {
 	w.chunks.add(0, chunk)
 	if w.guides != nil {
-		w.guides.add(chunk, points)
+		w.guides.add(chunk, points, newMeter)
 	}
 }
 

@@ -60,18 +60,62 @@ func AppendRow(dst []byte, values []point.Value) (_ []byte, ok bool) {
 	return out[:(at+7)/8], true
 }
 
-// lone reads a column of one row, and reports false, having read nothing, unless the writer's lone has written it.
-func (r *bitReader) lone(column *Scaled) bool {
-	word, width := load(r.in, r.at), uint(loneHeadBits)
-	length := uint(word >> (1 + plainScaleBits) & mask(lengthBits))
+// parseLone undoes loneWord, given at least wordBits from the column's start. The width is 0 if loneWord has not made them.
+func parseLone(word uint64) (integer int64, scale int, width uint) {
+	length, width := uint(word>>(1+plainScaleBits)&mask(lengthBits)), uint(loneHeadBits)
 	if uint64(length) == mask(lengthBits) {
 		length, width = uint(word>>loneHeadBits&mask(escapeBits)), width+escapeBits
 	}
-	rest := max(length, 1) - 1
-	if word&1 == 0 || length > loneLength || word>>(width+rest)&1 != 0 || r.at+width+rest >= r.size {
+	rest := (max(length, 1) - 1) % 64
+	if word&1 == 0 || length > loneLength || word>>((width+rest)%64)&1 != 0 {
+		return 0, 0, 0
+	}
+	return varint.Unzigzag(word>>(width%64)&(1<<rest-1) | 1<<(length%64)>>1), int(word >> 1 & plainScale), width + rest + 1
+}
+
+// lone reads a column of one row, and reports false, having read nothing, unless the writer's lone has written it.
+func (r *bitReader) lone(column *Scaled) bool {
+	integer, scale, width := parseLone(load(r.in, r.at))
+	if width == 0 || r.at+width > r.size {
 		return false
 	}
-	r.at += width + rest + 1
-	column.Scale, column.Integers[0] = int(word>>1&plainScale), varint.Unzigzag(word>>width&mask(rest)|1<<length>>1)
+	r.at += width
+	column.Scale, column.Integers[0] = scale, integer
 	return true
+}
+
+// ReadRow undoes AppendRow, given room for exactly the chunk's columns. It reports false for any other chunk.
+func (c *Codec) ReadRow(values []point.Value, chunk []byte) bool {
+	if Rows(chunk) > 1 {
+		return false
+	}
+	c.reader.begin(chunk)
+	in, at, size := c.reader.in, uint(rowBits), c.reader.size
+	for i := range values {
+		integer, scale, width := parseLone(load(in, at))
+		if at += width; width == 0 || at > size {
+			return false
+		}
+		values[i] = point.FromReduced(integer, scale)
+	}
+	return (at+7)/8 == size/8
+}
+
+// SetRows sets the columns of p from the values that ReadRow has given, a row for each of its times.
+func (p *Points) SetRows(values []point.Value) {
+	width := len(values) / len(p.Times)
+	p.Columns = Resized(p.Columns, width)
+	for i := range p.Columns {
+		var scale uint64
+		for at := i; at < len(values); at += width {
+			_, own := values[at].Parts()
+			scale = max(scale, own)
+		}
+		c := &p.Columns[i]
+		c.Integers, c.Scale = Resized(c.Integers, len(p.Times)), int(scale)
+		for row, integers := 0, c.Integers; row < len(integers); row++ {
+			integer, own := values[i+row*width].Parts()
+			integers[row] = integer * point.Pow10[(scale-own)&plainScale]
+		}
+	}
 }

@@ -111,7 +111,7 @@ func (s *Set) check(editor *catalog.Editor) (worked bool, err error) {
 func findOverlooked(files []*File, pause func() error) (first, end int, err error) {
 	var cursors []point.Cursor[block.Columns]
 	for i, f := range files {
-		cursors = append(cursors, numbered{f.reposted(f.Origin(), math.MaxInt64), int64(i)})
+		cursors = append(cursors, numbered{f.reposted(block.AsColumns(f.whole).Scan(everything), f.Origin(), math.MaxInt64), int64(i)})
 	}
 	var meter []byte
 	var previous, next wholeRow

@@ -170,7 +170,8 @@ func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures 
 	var cursors []point.Cursor[block.Columns]
 	var mostRows int64
 	for _, f := range inputs {
-		cursors, mostRows = append(cursors, f.reposted(merged.Origin(), latestDate(f, inputs))), mostRows+f.whole.Info().Rows
+		rows := f.reposted(block.ScanRows(f.whole), merged.Origin(), latestDate(f, inputs))
+		cursors, mostRows = append(cursors, rows), mostRows+f.whole.Info().Rows
 	}
 	if slices.ContainsFunc(inputs, func(f *File) bool { return f.history != nil }) {
 		out = trail.NewLinker(out, nil)
@@ -178,15 +179,16 @@ func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures 
 	w := newRowWriter(out, mostFields(inputs), mostRows)
 	w.file.Link()
 	w.erasures = erasures
-	add := func(in *block.Columns) {
+	lone := &loneRows{pass: func(in *block.Columns) {
 		if in.Times[0] < merged.Purged.Below {
 			clearErased(in, merged.Purged, erasures.Of(in.Meter))
 		}
 		w.add(in)
-	}
-	if err := eachPausing(block.Merge(cursors...), pause, add); err != nil {
+	}}
+	if err := eachPausing(block.Merge(cursors...), pause, lone.add); err != nil {
 		return merged, 0, err
 	}
+	lone.flush()
 	info, err := w.close()
 	if err == nil {
 		merged.HistoryBytes, err = writeMergedHistory(out, inputs, merged.Purged, erasures, pause)
@@ -224,47 +226,6 @@ func eachPausing(c point.Cursor[block.Columns], pause func() error, take func(*b
 		rows = 0
 		return pause()
 	})
-}
-
-// reposted yields a file's rows in the form that a rowWriter takes, with their posted times counted from an earlier origin.
-type reposted struct {
-	point.Cursor[block.Columns]
-	file   *File
-	fields int // the file's
-	origin int64
-	latest int64 // see latestDate
-	out    block.Columns
-}
-
-func (f *File) reposted(origin, latest int64) *reposted {
-	return &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, fields: f.Fields(), origin: origin, latest: latest}
-}
-
-var zeros [column.MaxRows]int64
-
-func (r *reposted) Next() (*block.Columns, error) {
-	in, err := r.Cursor.Next()
-	if in == nil {
-		return nil, err
-	}
-	fields, columns := r.fields, r.out.Columns[:0]
-	columns = append(columns, in.Columns...)
-	switch none, last := (column.Scaled{Integers: zeros[:len(in.Times)]}), len(columns)-1; {
-	case hiddenBeside(fields) == mostHidden:
-	case in.Fields.Has(fields + versionColumn):
-		columns = append(columns, none)
-	default:
-		columns = append(columns[:last], none, none, columns[last], none)
-	}
-	r.out.Meter, r.out.Partition, r.out.Times = in.Meter, in.Partition, in.Times
-	r.out.Fields, r.out.Columns = in.Fields&point.FirstFields(fields), columns
-	posted := hiddenOf(&r.out)[postedColumn].Integers
-	for row, column := range posted {
-		if column >= 0 {
-			posted[row] = (r.file.dateOf(in.Times[row], column, r.latest) - r.origin) / catalog.PostedUnit
-		}
-	}
-	return &r.out, nil
 }
 
 func annexesOf(files []*File) (annexes []catalog.Annex) {
