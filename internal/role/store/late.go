@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -343,77 +342,4 @@ func (s *Store) likelyLeads() int {
 		}
 	}
 	return max(1, leading, len(replicas)/max(1, s.agent.View().Settings.Replicas))
-}
-
-// A lateBatch is the points of some calls that are compared together.
-type lateBatch struct {
-	points   batch.Points
-	scratch  sheet.Call
-	origins  []annex.Origin
-	history  []*trail.Change
-	outcomes []point.Outcome
-	// Each of the points has its place in its call's outcomes. So do those that have to wait, and are not compared.
-	places, waiting []*byte
-	mostPoints      int
-}
-
-var lateBatches = sync.Pool{New: func() any { return new(lateBatch) }}
-
-// reset empties the batch, for a cluster with so many fields. A posting holds each point whole, however few of its fields were sent.
-func (b *lateBatch) reset(fields int) {
-	const valueBytes = 12 // about the most that one takes there
-	b.mostPoints = mostPostedBytes / (valueBytes * max(1, fields))
-	b.points.Reset(0)
-	b.history = nil
-	b.origins, b.outcomes, b.places, b.waiting = b.origins[:0], b.outcomes[:0], b.places[:0], b.waiting[:0]
-}
-
-// add takes a call's late points from some time on, as far as they fit. The earlier ones stay TooOld, unless the limit may be outdated.
-// The call must have been read into scratch.
-func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) {
-	all := &b.scratch
-	b.points.Widen(all.Width())
-	values := make([]point.Value, b.points.Fields)
-	origin := annex.Origin{Version: c.version, Salvaged: c.salvaged, Resumed: c.resumed}
-	earlier, mostPoints := len(b.history), b.mostPoints
-	if b.history = append(b.history, c.history...); len(b.history) > 0 {
-		mostPoints /= 3 // A change has each value twice more.
-	}
-	for c.next = c.first; c.next < all.Len() && b.points.Len() < mostPoints; c.next++ {
-		switch i := c.next; {
-		case c.outcomes[i] != byte(point.TooOld) || all.Times[i] < from && !outdated:
-		case waits || all.Times[i] < from:
-			b.waiting = append(b.waiting, &c.outcomes[i])
-		default:
-			all.Values(values, i)
-			b.points.Add(all.Partitions[i], all.Meter(i), all.Times[i], values)
-			if len(c.history) > 0 {
-				origin.History = int32(earlier + i + 1)
-			}
-			b.places, b.origins = append(b.places, &c.outcomes[i]), append(b.origins, origin)
-		}
-	}
-}
-
-// excuseShut asks for a retry of the ordinary points whose time is shut, and is not cold. They are within the age limit, so that has been
-// raised, and their time is about to be opened again.
-func (b *lateBatch) excuseShut(coldBelow int64) {
-	for i, outcome := range b.outcomes {
-		if outcome == point.TooOld && b.points.Times[i] >= coldBelow && b.origins[i] == (annex.Origin{}) {
-			b.outcomes[i] = point.Unavailable
-		}
-	}
-}
-
-// settle gives the calls their outcomes.
-func (b *lateBatch) settle(calls []*lateCall) {
-	for _, c := range calls {
-		c.first = c.next
-	}
-	for i, place := range b.places {
-		*place = byte(b.outcomes[i])
-	}
-	for _, place := range b.waiting {
-		*place = byte(point.Unavailable)
-	}
 }
