@@ -101,7 +101,7 @@ func (c *Codec) ReadRow(values []point.Value, chunk []byte) bool {
 	return (at+7)/8 == size/8
 }
 
-// SetRows sets the columns of p from the values that ReadRow has given, a row for each of its times.
+// SetRows sets the columns of p, given a row of their values for each of its times.
 func (p *Points) SetRows(values []point.Value) {
 	width := len(values) / len(p.Times)
 	p.Columns = Resized(p.Columns, width)
@@ -113,7 +113,14 @@ func (p *Points) SetRows(values []point.Value) {
 		}
 		c := &p.Columns[i]
 		c.Integers, c.Scale = Resized(c.Integers, len(p.Times)), int(scale)
-		for row, integers := 0, c.Integers; row < len(integers); row++ {
+		integers := c.Integers
+		if scale > plainScale {
+			for row := range integers {
+				integers[row], c.Scale = int64(values[i+row*width]), AsValues
+			}
+			continue
+		}
+		for row := range integers {
 			integer, own := values[i+row*width].Parts()
 			integers[row] = integer * point.Pow10[(scale-own)&plainScale]
 		}

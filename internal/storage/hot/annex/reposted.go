@@ -1,8 +1,6 @@
 package annex
 
 import (
-	"bytes"
-
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -24,6 +22,26 @@ type reposted struct {
 // reposted takes a cursor of all the file's rows and columns.
 func (f *File) reposted(rows point.Cursor[block.Columns], origin, latest int64) *reposted {
 	return &reposted{Cursor: rows, file: f, fields: f.Fields(), origin: origin, latest: latest}
+}
+
+// mergedRows returns the rows of some neighbouring annexes as block.Merge would, and as reposted does.
+func mergedRows(files []*File, origin int64) point.Cursor[block.Columns] {
+	var rows, meters int64
+	for _, f := range files {
+		rows, meters = rows+f.whole.Info().Rows, meters+f.whole.Meters()
+	}
+	cursors, lone := make([]point.Cursor[block.Columns], len(files)), rows < 2*meters
+	for i, f := range files {
+		if lone {
+			cursors[i] = f.reposted(block.ScanRows(f.whole), origin, latestDate(f, files))
+		} else {
+			cursors[i] = f.reposted(block.AsColumns(f.whole).Scan(everything), origin, latestDate(f, files))
+		}
+	}
+	if lone {
+		return mergeInSlabs(cursors)
+	}
+	return block.Merge(cursors...)
 }
 
 var zeros [column.MaxRows]int64
@@ -67,36 +85,4 @@ func withAllHidden[T any](dst, columns []T, fields int, present point.FieldSet, 
 		return append(append(dst, columns...), none)
 	}
 	return append(append(dst, columns[:last]...), none, none, columns[last], none)
-}
-
-// loneRows passes on the pieces of a merge, and joins those that have only a Row. A backlog in order of time has little else, and a meter's
-// rows are made into columns far more cheaply together.
-type loneRows struct {
-	pass   func(*block.Columns)
-	held   block.Columns // has only their meter, partition, fields and times
-	values []point.Value // a row after a row
-}
-
-func (l *loneRows) add(in *block.Columns) {
-	held := &l.held
-	if n := len(held.Times); n > 0 && (in.Row == nil || n == column.MaxRows || in.Times[0] <= held.Times[n-1] ||
-		in.Partition != held.Partition || in.Fields != held.Fields || !bytes.Equal(in.Meter, held.Meter)) {
-		l.flush()
-	}
-	if in.Row == nil {
-		l.pass(in)
-		return
-	}
-	if len(held.Times) == 0 {
-		held.Meter, held.Partition, held.Fields = append(held.Meter[:0], in.Meter...), in.Partition, in.Fields
-	}
-	held.Times, l.values = append(held.Times, in.Times[0]), append(l.values, in.Row...)
-}
-
-func (l *loneRows) flush() {
-	if held := &l.held; len(held.Times) > 0 {
-		held.SetRows(l.values)
-		l.pass(held)
-		held.Times, l.values = held.Times[:0], l.values[:0]
-	}
 }

@@ -167,11 +167,9 @@ func (w *rowWriter) close() (block.Info, error) {
 func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures catalog.ErasureTable, pause func() error) (merged catalog.Annex, doubled int64, _ error) {
 	merged = catalog.Merged(annexesOf(inputs))
 	merged.Purged = merged.Purged.With(purged)
-	var cursors []point.Cursor[block.Columns]
 	var mostRows int64
 	for _, f := range inputs {
-		rows := f.reposted(block.ScanRows(f.whole), merged.Origin(), latestDate(f, inputs))
-		cursors, mostRows = append(cursors, rows), mostRows+f.whole.Info().Rows
+		mostRows += f.whole.Info().Rows
 	}
 	if slices.ContainsFunc(inputs, func(f *File) bool { return f.history != nil }) {
 		out = trail.NewLinker(out, nil)
@@ -179,16 +177,15 @@ func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures 
 	w := newRowWriter(out, mostFields(inputs), mostRows)
 	w.file.Link()
 	w.erasures = erasures
-	lone := &loneRows{pass: func(in *block.Columns) {
+	add := func(in *block.Columns) {
 		if in.Times[0] < merged.Purged.Below {
 			clearErased(in, merged.Purged, erasures.Of(in.Meter))
 		}
 		w.add(in)
-	}}
-	if err := eachPausing(block.Merge(cursors...), pause, lone.add); err != nil {
+	}
+	if err := eachPausing(mergedRows(inputs, merged.Origin()), pause, add); err != nil {
 		return merged, 0, err
 	}
-	lone.flush()
 	info, err := w.close()
 	if err == nil {
 		merged.HistoryBytes, err = writeMergedHistory(out, inputs, merged.Purged, erasures, pause)
