@@ -43,33 +43,42 @@ func (c *LRU[K, V]) Within(memory *admit.Budget, name string, share float64) {
 
 // Get returns the value of a key, calling load, with no lock held, if it is not kept.
 func (c *LRU[K, V]) Get(key K, load func() (value V, cost int64, err error)) (V, error) {
-	c.mu.Lock()
-	if element := c.byKey[key]; element != nil {
-		c.recent.MoveToFront(element)
-		c.mu.Unlock()
-		return element.Value.(*lruEntry[K, V]).value, nil
+	if value, kept := c.Peek(key); kept {
+		return value, nil
 	}
-	c.mu.Unlock()
 	value, cost, err := load()
 	if err == nil {
-		c.keep(&lruEntry[K, V]{key, value, cost})
+		c.Keep(key, value, cost)
 	}
 	return value, err
 }
 
-func (c *LRU[K, V]) keep(entry *lruEntry[K, V]) {
+// Peek is Get with no way to load.
+func (c *LRU[K, V]) Peek(key K) (value V, kept bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.byKey[entry.key] != nil {
+	element := c.byKey[key]
+	if element == nil {
+		return value, false
+	}
+	c.recent.MoveToFront(element)
+	return element.Value.(*lruEntry[K, V]).value, true
+}
+
+// Keep adds a value if its key has none, and if room can be made.
+func (c *LRU[K, V]) Keep(key K, value V, cost int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byKey[key] != nil {
 		return
 	}
-	for !c.take(entry.cost) {
+	for !c.take(cost) {
 		if c.recent.Len() == 0 {
 			return
 		}
 		c.dropOldest()
 	}
-	c.byKey[entry.key] = c.recent.PushFront(entry)
+	c.byKey[key] = c.recent.PushFront(&lruEntry[K, V]{key, value, cost})
 }
 
 func (c *LRU[K, V]) take(cost int64) bool {

@@ -85,10 +85,12 @@ func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	return t
 }
 
-// CacheWithin has the caches of indexes take a share of a Budget in place of their own size. It must be called before any read.
+// CacheWithin has the caches of indexes take a share of a Budget in place of their own size. The tiles that lists share may take as much
+// again, while the Budget has room. It must be called before any read.
 func (t *Tier) CacheWithin(memory *admit.Budget, share float64) {
 	t.pages.Within(memory, "cold_indexes", share/4)
 	t.lists.Within(memory, "cold_lists", share/4)
+	t.lists.ShareWithin(t.Runtime, memory, "cold_tiles", share)
 	t.readers.Within(memory, "cold_files", share/2)
 }
 

@@ -144,11 +144,14 @@ const flights = 3
 
 // launch begins to fetch the chunks of some loads.
 func (f *fetcher) launch(loads []*load) *flight {
+	var due []*load
 	var size int64
 	for _, l := range loads {
-		size += l.size
+		if !l.takeKept() {
+			due, size = append(due, l), size+l.size
+		}
 	}
-	fl := f.begin(len(loads), size, func(i int) error { return loads[i].fetchChunks() })
+	fl := f.begin(len(due), size, func(i int) error { return due[i].fetchChunks() })
 	fl.loads = loads
 	for _, l := range loads {
 		l.flight = fl
@@ -205,44 +208,71 @@ func (l *load) release() {
 	l.buffer, l.records = nil, nil
 }
 
+// readChunk returns a page's next chunk, and its meter in the memory of the one before.
+func readChunk(r *varint.Reader, before []byte) (meter, chunk []byte) {
+	meter = readID(r, before, before)
+	return meter, r.Take(r.Below(len(r.Rest)))
+}
+
+// recordList collects the selected chunks of a load, which have so many bytes.
+type recordList struct {
+	records []record
+	ids     []byte
+	bytes   int
+}
+
+func (r *recordList) add(meter, chunk []byte, use use) {
+	r.ids = append(r.ids, meter...)
+	r.records, r.bytes = append(r.records, record{r.ids[len(r.ids)-len(meter):], chunk, use}), r.bytes+len(chunk)
+}
+
 // fetchChunks fills the load's records.
 func (l *load) fetchChunks() error {
-	var ids, meter []byte
-	wanted := 0
+	if l.sharesPages() {
+		return l.fetchShared()
+	}
+	var found recordList
+	var meter, chunk []byte
 	err := l.read(func(page wantedPage, payload []byte) bool {
 		r, listed := varint.Reader{Rest: payload}, l.sel.Meters
 		for meter = meter[:0]; len(r.Rest) > 0; {
-			meter = readID(&r, meter, meter)
-			chunk := r.Take(r.Below(len(r.Rest)))
+			meter, chunk = readChunk(&r, meter)
 			listed = listedFrom(listed, meter)
 			if len(listed) > 0 && listed[0] == string(meter) || len(l.sel.Meters) == 0 && l.sel.Keys.Contains(meter) {
-				ids = append(ids, meter...)
-				l.records, wanted = append(l.records, record{ids[len(ids)-len(meter):], chunk, page.use}), wanted+len(chunk)
+				found.add(meter, chunk, page.use)
 			}
 		}
 		return !r.Bad
 	})
-	if err != nil || wanted == 0 {
+	if err != nil {
 		l.release()
 		return err
 	}
-	l.listed = int64(cap(l.records)*recordBytes + cap(ids))
-	slices.SortStableFunc(l.records, func(a, b record) int { return bytes.Compare(a.meter, b.meter) })
-	if buffer.Size(wanted+slackBytes) < len(*l.buffer) {
-		l.shrink(wanted + slackBytes)
-	}
+	l.take(&found)
 	return nil
 }
 
-// shrink lets go of the bytes of the meters that are not selected.
-func (l *load) shrink(size int) {
+// take gives the load its records, in a buffer that has little else.
+func (l *load) take(found *recordList) {
+	if found.bytes == 0 {
+		l.release()
+		return
+	}
+	l.records, l.listed = found.records, int64(cap(found.records)*recordBytes+cap(found.ids))
+	slices.SortStableFunc(l.records, func(a, b record) int { return bytes.Compare(a.meter, b.meter) })
+	size := found.bytes + slackBytes
+	if l.buffer != nil && buffer.Size(size) >= len(*l.buffer) {
+		return
+	}
 	smaller := buffers.Get(size)
 	room := *smaller
 	for i := range l.records {
 		n := copy(room, l.records[i].chunk)
 		l.records[i].chunk, room = room[:n], room[n:]
 	}
-	buffers.Put(l.buffer)
+	if l.buffer != nil {
+		buffers.Put(l.buffer)
+	}
 	l.buffer = smaller
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -42,8 +43,9 @@ type Source func() (*File, error)
 
 // Cache holds lists of entries of any number of files in bounded memory.
 type Cache struct {
-	lists *block.LRU[pageID, []byte]
-	files atomic.Uint64
+	lists  *block.LRU[pageID, []byte]
+	shared *sharedPages // may be nil
+	files  atomic.Uint64
 }
 
 type pageID struct {
@@ -57,6 +59,12 @@ func NewCache(bytes int64) *Cache { return &Cache{lists: block.NewLRU[pageID, []
 // Within is that of a block.LRU.
 func (c *Cache) Within(memory *admit.Budget, name string, share float64) {
 	c.lists.Within(memory, name, share)
+}
+
+// ShareWithin has lists of meters share the pages of crowded files, and keeps those in a part of a Budget. It must be called before Open.
+func (c *Cache) ShareWithin(rt sched.Runtime, memory *admit.Budget, name string, share float64) {
+	c.shared = &sharedPages{rt: rt, kept: block.NewLRU[pageID, *markedPage](0), coming: map[pageID]*arrival{}}
+	c.shared.kept.Within(memory, name, share)
 }
 
 // Open reads the end of a file of the given size. The name is for errors.
@@ -125,7 +133,7 @@ func (f *File) damaged(offset int64, reason error) error {
 	return &disk.CorruptError{Path: f.name, Offset: offset, Reason: reason.Error()}
 }
 
-var errNotKept = errors.New("the list is not in the cache")
+func (f *File) idOf(page span) pageID { return pageID{f.id, page.offset} }
 
 // keptList returns a list of entries that needs no read, or nil.
 func (f *File) keptList(at span) []byte {
@@ -135,13 +143,13 @@ func (f *File) keptList(at span) []byte {
 			return list
 		}
 	}
-	list, _ := f.cache.lists.Get(pageID{f.id, at.offset}, func() ([]byte, int64, error) { return nil, 0, errNotKept })
+	list, _ := f.cache.lists.Peek(f.idOf(at))
 	return list
 }
 
 // keepList returns a copy of a list that has been read, and caches it.
 func (f *File) keepList(at span, list []byte) []byte {
 	const overhead = 128
-	list, _ = f.cache.lists.Get(pageID{f.id, at.offset}, func() ([]byte, int64, error) { return slices.Clone(list), at.size + overhead, nil })
+	list, _ = f.cache.lists.Get(f.idOf(at), func() ([]byte, int64, error) { return slices.Clone(list), at.size + overhead, nil })
 	return list
 }
