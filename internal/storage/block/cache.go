@@ -36,19 +36,21 @@ func (c *LRU[K, V]) Within(memory *admit.Budget, name string, share float64) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for enough := c.free + bytes; c.free < enough && c.recent.Len() > 0; {
-			c.dropOldest()
+			c.drop(c.recent.Back())
 		}
 	})
 }
 
-// Get returns the value of a key, calling load, with no lock held, if it is not kept.
+// Get returns the value of a key, calling load, with no lock held, if it is not kept. Callers that load one key at once get the same value.
 func (c *LRU[K, V]) Get(key K, load func() (value V, cost int64, err error)) (V, error) {
 	if value, kept := c.Peek(key); kept {
 		return value, nil
 	}
 	value, cost, err := load()
-	if err == nil {
-		c.Keep(key, value, cost)
+	if err == nil && !c.Keep(key, value, cost) {
+		if first, kept := c.Peek(key); kept {
+			return first, nil
+		}
 	}
 	return value, err
 }
@@ -65,20 +67,30 @@ func (c *LRU[K, V]) Peek(key K) (value V, kept bool) {
 	return element.Value.(*lruEntry[K, V]).value, true
 }
 
-// Keep adds a value if its key has none, and if room can be made.
-func (c *LRU[K, V]) Keep(key K, value V, cost int64) {
+// Keep adds a value if its key has none, and if room can be made. It reports whether it has.
+func (c *LRU[K, V]) Keep(key K, value V, cost int64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.byKey[key] != nil {
-		return
+		return false
 	}
 	for !c.take(cost) {
 		if c.recent.Len() == 0 {
-			return
+			return false
 		}
-		c.dropOldest()
+		c.drop(c.recent.Back())
 	}
 	c.byKey[key] = c.recent.PushFront(&lruEntry[K, V]{key, value, cost})
+	return true
+}
+
+// Drop forgets any value of a key.
+func (c *LRU[K, V]) Drop(key K) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if element := c.byKey[key]; element != nil {
+		c.drop(element)
+	}
 }
 
 func (c *LRU[K, V]) take(cost int64) bool {
@@ -89,11 +101,11 @@ func (c *LRU[K, V]) take(cost int64) bool {
 	return fits
 }
 
-func (c *LRU[K, V]) dropOldest() {
-	oldest := c.recent.Remove(c.recent.Back()).(*lruEntry[K, V])
-	delete(c.byKey, oldest.key)
-	if c.free += oldest.cost; c.budget != nil {
-		c.budget.Give(admit.Nobody, oldest.cost)
+func (c *LRU[K, V]) drop(element *list.Element) {
+	entry := c.recent.Remove(element).(*lruEntry[K, V])
+	delete(c.byKey, entry.key)
+	if c.free += entry.cost; c.budget != nil {
+		c.budget.Give(admit.Nobody, entry.cost)
 	}
 }
 

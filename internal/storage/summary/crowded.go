@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"sync"
@@ -14,22 +13,130 @@ import (
 )
 
 // A tile of a short window has hundreds of meters. So a list of scattered ones needs most of the tiles and a sliver of each, and
-// other lists need the same tiles. Lists therefore share the reads of such pages, and the Cache keeps them. See journal/cold-lists.md.
+// other lists need the same tiles. Such a file is read in fixed stretches, which lists share. See journal/cold-lists.md.
 
 const (
 	// A file is crowded if it has crowdedTiles of about crowdedMeters or more.
 	crowdedTiles, crowdedMeters = 4, 32
-	// A search passes at most markEvery chunks of other meters.
-	markEvery = 16
+	// A stretch has the pages that begin within stretchBytes, and end at most overhang after that. It costs about as much as two requests
+	// for a page.
+	stretchBytes, overhang = 256 << 10, DayOfTileBytes
+	// A page is markShare times as large as its marks.
+	markShare = 16
 )
 
-// isCrowded takes each meter to have a row in every bucket.
+// isCrowded takes each meter to have a row in every bucket. A tile of such a file has one page.
 func (f *File) isCrowded() bool {
 	meters := f.Rows / max(1, (f.To-f.From)/f.Bucket)
-	return f.size >= crowdedTiles*pageBytes && meters >= f.size/pageBytes*crowdedMeters
+	return f.slabOf(f.To-1) == 0 && f.size >= crowdedTiles*pageBytes && meters >= f.size/pageBytes*crowdedMeters
 }
 
-// markedPage is a page of chunks that is known to be sound, and can be searched. It never changes.
+// stretchOf returns the stretch in which a page begins, and whether it ends there too.
+func (f *File) stretchOf(page span) (_ span, fits bool) {
+	start := page.offset - page.offset%stretchBytes
+	all := span{start, min(stretchBytes+overhang, f.size-start)}
+	return all, page.end() <= all.end()
+}
+
+// sharesStretches reports whether the view's loads go through the Cache.
+func (v *view) sharesStretches() bool {
+	return v.file.cache.stretches != nil && len(v.sel.Meters) > 0 && v.file.isCrowded()
+}
+
+// joinByStretch is fetcher.join for such a view. A load of several pages is their whole stretch.
+func joinByStretch(queue []*load, next load) []*load {
+	next.span = next.pages[0].span
+	if all, fits := next.file.stretchOf(next.span); fits && len(queue) > 0 {
+		if last := queue[len(queue)-1]; last.view == next.view && last.offset >= all.offset {
+			last.pages, last.span = append(last.pages, next.pages...), all
+			return queue
+		}
+	}
+	return append(queue, new(next))
+}
+
+// A stretch is in the Cache from the start of its request. Each of its pages is checked when it is first needed.
+type stretch struct {
+	span
+	arrived atomic.Bool
+	changed sched.Watch
+	bytes   []byte // nil if the request has failed
+
+	mu    sync.Mutex
+	pages map[int64]*markedPage
+}
+
+// keptStretch returns the Cache's stretch of a load, or nil.
+func (l *load) keptStretch() *stretch {
+	all, fits := l.file.stretchOf(l.span)
+	if !fits || !l.sharesStretches() {
+		return nil
+	}
+	s, _ := l.file.cache.stretches.Peek(l.file.idOf(all))
+	return s
+}
+
+// takeKept fills the load's records if that needs no wait, and reports whether it has.
+func (l *load) takeKept() bool {
+	s := l.keptStretch()
+	return s != nil && s.arrived.Load() && l.takeFrom(s)
+}
+
+// fetchShared fills the load's records from a stretch, which it reads unless another load does. If that is of no help, it reports that
+// the load must make a request of its own.
+func (l *load) fetchShared() (done bool, _ error) {
+	s, cache := l.keptStretch(), l.file.cache
+	if s == nil && len(l.pages) > 1 && l.sharesStretches() {
+		s = &stretch{span: l.span, pages: map[int64]*markedPage{}}
+		if !cache.stretches.Keep(l.file.idOf(l.span), s, l.size+2*l.size/markShare) {
+			s = l.keptStretch()
+		} else if err := s.fetch(l.file); err != nil {
+			return true, err
+		}
+	}
+	return s != nil && s.changed.Await(cache.rt, sched.Forever, s.arrived.Load) && l.takeFrom(s), nil
+}
+
+func (s *stretch) fetch(f *File) error {
+	defer s.changed.Changed()
+	defer s.arrived.Store(true)
+	bytes := make([]byte, s.size)
+	if err := f.read(bytes, s.offset); err != nil {
+		f.cache.stretches.Drop(f.idOf(s.span))
+		return err
+	}
+	s.bytes = bytes
+	return nil
+}
+
+// takeFrom fills the load's records from a stretch that has arrived, and reports whether its pages are sound there.
+func (l *load) takeFrom(s *stretch) bool {
+	var found recordList
+	for _, page := range l.pages {
+		marked := s.page(l.file, page.span)
+		if marked == nil {
+			l.file.cache.stretches.Drop(l.file.idOf(s.span))
+			return false
+		}
+		marked.eachListed(l.sel.Meters, func(meter, chunk []byte) { found.add(meter, chunk, page.use) })
+	}
+	l.take(&found)
+	return true
+}
+
+// page returns nil unless the page is sound.
+func (s *stretch) page(f *File, at span) *markedPage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pages[at.offset] == nil && s.bytes != nil {
+		if payload, err := block.CheckedPayload(s.bytes[at.offset-s.offset:][:at.size], at.offset+f.salt); err == nil {
+			s.pages[at.offset] = markPage(payload)
+		}
+	}
+	return s.pages[at.offset]
+}
+
+// markedPage is a sound page of chunks, which can be searched. It never changes.
 type markedPage struct {
 	payload     []byte
 	first, last string
@@ -42,18 +149,17 @@ type mark struct {
 	before string
 }
 
-// markPage returns a copy of a page, or nil if that is malformed.
+// markPage returns nil if the page is malformed.
 func markPage(payload []byte) *markedPage {
-	p, r, meter := &markedPage{payload: slices.Clone(payload)}, varint.Reader{Rest: payload}, []byte(nil)
-	for n := 0; len(r.Rest) > 0; n++ {
-		if n%markEvery == 0 {
-			p.marks = append(p.marks, mark{len(payload) - len(r.Rest), string(meter)})
-		}
-		if meter, _ = readChunk(&r, meter); n == 0 {
-			p.first = string(meter)
+	r := varint.Reader{Rest: payload}
+	meter, _ := readChunk(&r, nil)
+	p := &markedPage{payload: payload, first: string(meter), marks: []mark{{}}}
+	for marked := 0; len(r.Rest) > 0; meter, _ = readChunk(&r, meter) {
+		if at := len(payload) - len(r.Rest); at-marked >= markShare*(int(unsafe.Sizeof(mark{}))+len(meter)) {
+			p.marks, marked = append(p.marks, mark{at, string(meter)}), at
 		}
 	}
-	if p.last = string(meter); r.Bad || len(p.marks) == 0 {
+	if p.last = string(meter); r.Bad {
 		return nil
 	}
 	return p
@@ -75,134 +181,4 @@ func (p *markedPage) eachListed(meters []string, visit func(meter, chunk []byte)
 			}
 		}
 	}
-}
-
-func (p *markedPage) memory() int64 {
-	const overhead = 256
-	return int64(cap(p.payload) + cap(p.marks)*(int(unsafe.Sizeof(mark{}))+len(p.last)) + overhead)
-}
-
-// sharedPages has the pages of crowded files that lists have read, or are reading. It is safe for concurrent use.
-type sharedPages struct {
-	rt   sched.Runtime
-	kept *block.LRU[pageID, *markedPage]
-
-	mu     sync.Mutex
-	coming map[pageID]*arrival
-}
-
-// An arrival is one request in progress. Once it has ended, it has the pages that were sound, by offset.
-type arrival struct {
-	ended   atomic.Bool
-	changed sched.Watch
-	pages   map[int64]*markedPage
-}
-
-// sharesPages reports whether the view's loads go through the Cache.
-func (v *view) sharesPages() bool {
-	return v.file.cache.shared != nil && len(v.sel.Meters) > 0 && v.file.isCrowded()
-}
-
-// takeKept fills the load's records if that needs no request, and reports whether it has.
-func (l *load) takeKept() bool {
-	if !l.sharesPages() {
-		return false
-	}
-	pages := make([]*markedPage, len(l.pages))
-	for i, page := range l.pages {
-		if pages[i], _ = l.file.cache.shared.kept.Peek(l.file.idOf(page.span)); pages[i] == nil {
-			return false
-		}
-	}
-	l.takeListed(pages)
-	return true
-}
-
-// fetchShared is fetchChunks for a view that shares its pages. It waits for other requests only after its own, so none waits in a circle.
-func (l *load) fetchShared() error {
-	shared, own := l.file.cache.shared, new(arrival)
-	pages, arrivals := make([]*markedPage, len(l.pages)), make([]*arrival, len(l.pages))
-	if err := shared.fetch(l.view, shared.claim(l, own, pages, arrivals), own); err != nil {
-		return err
-	}
-	var failed []wantedPage
-	for i, a := range arrivals {
-		if a != nil {
-			if a.changed.Await(shared.rt, sched.Forever, a.ended.Load); a.pages[l.pages[i].offset] == nil {
-				failed = append(failed, l.pages[i])
-			}
-		}
-	}
-	// Another's request may have failed for a page that this one does not need.
-	again, err := l.readMarked(failed)
-	if err != nil {
-		return err
-	}
-	for i, a := range arrivals {
-		if at := l.pages[i].offset; a != nil {
-			pages[i] = cmp.Or(a.pages[at], again[at])
-		}
-	}
-	l.takeListed(pages)
-	return nil
-}
-
-// claim gives each page of a load its kept copy, or else the arrival that will bring it. It returns those that fall to own.
-func (s *sharedPages) claim(l *load, own *arrival, pages []*markedPage, arrivals []*arrival) (claimed []wantedPage) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, page := range l.pages {
-		id := l.file.idOf(page.span)
-		if pages[i], _ = s.kept.Peek(id); pages[i] != nil {
-			continue
-		}
-		if s.coming[id] == nil {
-			s.coming[id], claimed = own, append(claimed, page)
-		}
-		arrivals[i] = s.coming[id]
-	}
-	return claimed
-}
-
-// fetch reads the pages that an arrival has claimed, and ends it.
-func (s *sharedPages) fetch(v *view, claimed []wantedPage, own *arrival) (err error) {
-	defer func() {
-		s.mu.Lock()
-		for _, page := range claimed {
-			delete(s.coming, v.file.idOf(page.span))
-		}
-		s.mu.Unlock()
-		own.ended.Store(true)
-		own.changed.Changed()
-	}()
-	own.pages, err = v.readMarked(claimed)
-	for _, page := range claimed {
-		if marked := own.pages[page.offset]; marked != nil {
-			s.kept.Keep(v.file.idOf(page.span), marked, marked.memory())
-		}
-	}
-	return err
-}
-
-// readMarked reads some pages, which are in order, with one request. It returns those that came before any failure, by offset.
-func (v *view) readMarked(pages []wantedPage) (map[int64]*markedPage, error) {
-	if len(pages) == 0 {
-		return nil, nil
-	}
-	marked := make(map[int64]*markedPage, len(pages))
-	l := load{view: v, span: span{pages[0].offset, pages[len(pages)-1].end() - pages[0].offset}, pages: pages}
-	defer l.release()
-	return marked, l.read(func(page wantedPage, payload []byte) bool {
-		marked[page.offset] = markPage(payload)
-		return marked[page.offset] != nil
-	})
-}
-
-// takeListed fills the load's records from its pages.
-func (l *load) takeListed(pages []*markedPage) {
-	var found recordList
-	for i, page := range pages {
-		page.eachListed(l.sel.Meters, func(meter, chunk []byte) { found.add(meter, chunk, l.pages[i].use) })
-	}
-	l.take(&found)
 }

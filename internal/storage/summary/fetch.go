@@ -228,8 +228,8 @@ func (r *recordList) add(meter, chunk []byte, use use) {
 
 // fetchChunks fills the load's records.
 func (l *load) fetchChunks() error {
-	if l.sharesPages() {
-		return l.fetchShared()
+	if done, err := l.fetchShared(); done {
+		return err
 	}
 	var found recordList
 	var meter, chunk []byte
@@ -377,7 +377,11 @@ func (f *fetcher) planTiles(queue []*load, leaf *list) ([]*load, error) {
 		case leaf.hourly && p.tail.size < size:
 			wanted = []wantedPage{{span: p.tail}}
 		}
-		queue = f.join(queue, load{view: leaf.view, pages: wanted, first: string(tile.first)})
+		if next := (load{view: leaf.view, pages: wanted, first: string(tile.first)}); len(wanted) == 1 && leaf.sharesStretches() {
+			queue = joinByStretch(queue, next)
+		} else {
+			queue = f.join(queue, next)
+		}
 	})
 	return queue, err
 }

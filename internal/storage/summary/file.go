@@ -43,9 +43,11 @@ type Source func() (*File, error)
 
 // Cache holds lists of entries of any number of files in bounded memory.
 type Cache struct {
-	lists  *block.LRU[pageID, []byte]
-	shared *sharedPages // may be nil
-	files  atomic.Uint64
+	lists *block.LRU[pageID, []byte]
+	files atomic.Uint64
+	// These are set by ShareWithin.
+	stretches *block.LRU[pageID, *stretch]
+	rt        sched.Runtime
 }
 
 type pageID struct {
@@ -61,10 +63,10 @@ func (c *Cache) Within(memory *admit.Budget, name string, share float64) {
 	c.lists.Within(memory, name, share)
 }
 
-// ShareWithin has lists of meters share the pages of crowded files, and keeps those in a part of a Budget. It must be called before Open.
+// ShareWithin has lists of meters share the stretches of crowded files, and keeps those in a part of a Budget. It must be called before Open.
 func (c *Cache) ShareWithin(rt sched.Runtime, memory *admit.Budget, name string, share float64) {
-	c.shared = &sharedPages{rt: rt, kept: block.NewLRU[pageID, *markedPage](0), coming: map[pageID]*arrival{}}
-	c.shared.kept.Within(memory, name, share)
+	c.stretches, c.rt = block.NewLRU[pageID, *stretch](0), rt
+	c.stretches.Within(memory, name, share)
 }
 
 // Open reads the end of a file of the given size. The name is for errors.
