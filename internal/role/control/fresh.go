@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -13,35 +14,38 @@ import (
 const (
 	// assuranceHold is within the caller's timeout.
 	assuranceHold = 2 * time.Second
-	// More than crowdSize requests in a crowdTime are a crowd.
+	// More than crowdSize nodes that ask in a crowdTime are a crowd. A node asks for one round at a time, however many queries it has, so
+	// its own requests could share none.
 	crowdSize, crowdTime = 8, 100 * time.Millisecond
 )
 
-// crowd counts the requests since some time.
+// crowd has the first nodes that have asked since some time.
 type crowd struct {
-	mu       sync.Mutex
-	since    time.Duration
-	requests int
+	mu    sync.Mutex
+	since time.Duration
+	nodes []string
 }
 
-// join counts a request, and reports whether it is part of a crowd.
-func (c *crowd) join(now time.Duration) bool {
+// join notes a node's request, and reports whether it is part of a crowd.
+func (c *crowd) join(node string, now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now-c.since > crowdTime {
-		c.since, c.requests = now, 0
+		c.since, c.nodes = now, c.nodes[:0]
 	}
-	c.requests++
-	return c.requests > crowdSize
+	if len(c.nodes) <= crowdSize && !slices.Contains(c.nodes, node) {
+		c.nodes = append(c.nodes, node)
+	}
+	return len(c.nodes) > crowdSize
 }
 
-func (s *Service) serveFreshView(_ string, req member.FreshRequest) (*member.Delivery, error) {
+func (s *Service) serveFreshView(from string, req member.FreshRequest) (*member.Delivery, error) {
 	l, err := s.leading()
 	if err != nil {
 		return nil, err
 	}
 	l.assured.Await(l.rt, assuranceHold, func() bool { return l.assurance() == assured || !l.leads() })
-	if l.askers.join(l.rt.Elapsed()) {
+	if l.askers.join(from, l.rt.Elapsed()) {
 		l.replica.ShareRounds()
 	}
 	m, err := l.replica.Read(commitTimeout)
