@@ -28,6 +28,7 @@ var (
 	idsFile  = flag.String("ids", "", "a file with an id on each line")
 	regions  = flag.String("regions", "", "the prefixes to stream, separated by commas")
 	first    = flag.Int64("first", 0, "a Unix time from which every meter has reported, and at which a cold bucket begins")
+	last     = flag.Int64("last", 0, "a Unix time at which a cold bucket ends, and with it every query; with 0 they follow the present")
 	interval = flag.Duration("interval", 0, "how often a meter reports")
 	length   = flag.Duration("length", 30*time.Second, "how long to ask")
 	rate     = flag.Int("rate", 100, "queries a second for one meter, of which half reach into cold time")
@@ -72,6 +73,14 @@ func (t *tally) print() {
 	fmt.Printf("streamed %.1f MB/s\n", float64(t.streamed)/1e6/length.Seconds())
 }
 
+// end returns the time at which a query for listed meters ends.
+func end() time.Time {
+	if *last != 0 {
+		return time.Unix(*last, 0)
+	}
+	return time.Now().Add(-settled)
+}
+
 func pick[T any](from []T) T { return from[rand.IntN(len(from))] }
 
 func get(ctx context.Context, path string, form url.Values, from, to time.Time) (*http.Response, error) {
@@ -87,7 +96,7 @@ func get(ctx context.Context, path string, form url.Values, from, to time.Time) 
 
 // count checks that an answer has each point of its meters once. A meter's first or last may fall either side of the range.
 func count(path string, meters []string, from time.Time) error {
-	to := time.Now().Add(-settled).Truncate(2 * time.Second)
+	to := end().Truncate(2 * time.Second)
 	from = from.Truncate(2 * time.Second)
 	response, err := get(context.Background(), path, url.Values{"meter": meters}, from, to)
 	if err != nil {
@@ -187,7 +196,7 @@ func main() {
 		})
 	}
 	for ticks := time.Tick(2 * time.Second / time.Duration(*rate)); ctx.Err() == nil; <-ticks {
-		clients.Go(func() { timed("one, hot", "/v1/readings", []string{pick(ids)}, time.Now().Add(-settled-hotSpan)) })
+		clients.Go(func() { timed("one, hot", "/v1/readings", []string{pick(ids)}, end().Add(-hotSpan)) })
 		clients.Go(func() { timed("one, both tiers", "/v1/readings", []string{pick(ids)}, begin) })
 	}
 	clients.Wait()
