@@ -5,14 +5,41 @@ import (
 	"math"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 func (r *Reader) census(ctx context.Context, p plan.Plan, of plan.Census) (*Answer, error) {
-	p.Skip = plan.Only(0)
+	if p.Skip = plan.Only(0); of.Overdue && startStamped(&r.View().Settings) != 0 {
+		p.Skip = point.AllFields &^ startStamped(&r.View().Settings)
+	}
 	s := &survey{report: reportOfSilence, unheard: true, since: of.Since}
 	return r.open(ctx, p, program{op: opNewest, group: plan.Group{By: p.By}, survey: s})
+}
+
+// startStamped returns the fields whose readings cannot be sent until an interval after their stamps.
+func startStamped(settings *cluster.Settings) (fields point.FieldSet) {
+	for field, name := range settings.Fields {
+		if settings.FieldKinds[name].Quantity == point.Energy {
+			fields = fields.With(field)
+		}
+	}
+	return fields
+}
+
+// stretched returns the interval by which such a reading is overdue one interval later than another.
+func stretched(interval time.Duration) time.Duration { return interval / 3 * 5 }
+
+// hasAny reports whether a row, which has the fields that are not skipped, has a value of some.
+func (r *Rows) hasAny(fields, skip point.FieldSet) bool {
+	for field := range (fields &^ skip).All() {
+		if at := (point.FirstFields(field) &^ skip).Len(); r.Raw() && at < len(r.Values) && r.Values[at][0] != point.Missing ||
+			!r.Raw() && at < len(r.Fields) && r.Fields[at].Counts[0] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // headcount is a cell of a census.
@@ -57,7 +84,7 @@ func (s *survey) isSilent(last *Rows, interval time.Duration, bucket int64) bool
 // such a one is left to those that have had it since the pivot. If several groups have a say, each sends a note.
 func (p *pager) fillCensus() error {
 	s, rows := p.req.survey, p.withUnheard(newest(p.nextRows))
-	bucket := int64(p.src.Settings().ColdBucket)
+	bucket, sentLate := int64(p.src.Settings().ColdBucket), startStamped(p.src.Settings())
 	cells, away := newPageGrid[headcount](p, &allTime, headcountBytes), meterSpans{ahead: s.foreign}
 	finder, err := p.openFacts(p.req.labelledKeys())
 	if err != nil {
@@ -73,7 +100,11 @@ func (p *pager) fillCensus() error {
 		if err := finder.findDated(row.Meter); err != nil {
 			return blameFacts(err)
 		}
-		silent, elsewhere := s.isSilent(row, finder.found.IntervalAt(s.at), bucket), away.of(row.Meter)
+		interval := finder.found.IntervalAt(s.at)
+		if interval > 0 && row.hasAny(sentLate, p.req.sel.Skip) {
+			interval = stretched(interval)
+		}
+		silent, elsewhere := s.isSilent(row, interval, bucket), away.of(row.Meter)
 		for len(recent) > 0 && recent[0].End != "" && recent[0].End <= string(row.Meter) {
 			recent = recent[1:]
 		}

@@ -59,6 +59,9 @@ func (r *Reader) newSurvey(ctx context.Context, q *plan.Plan, p program, deadlin
 		if usesFacts {
 			s.facts = factSourcesOf(current.Current, s.terms.Kind, view.Settings.Fields[bits.TrailingZeros64(uint64(^q.Skip))])
 		}
+		if census.Overdue && startStamped(&view.Settings) != 0 {
+			s.facts.dated.LongestInterval = stretched(s.facts.dated.LongestInterval)
+		}
 		if namesLabels {
 			s.labels = current.Version
 		}

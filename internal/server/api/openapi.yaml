@@ -209,7 +209,7 @@ paths:
   /v1/silent:
     parameters: [*meter, *prefix, *start, *end, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
       {name: since, in: query, required: true, schema: {type: string}, example: "2100-01-01T00:00:00Z"},
-      {name: overdue, in: query, description: "With `by`, a meter that has an `_interval` must also have been silent for one and a half of those", schema: {type: boolean, default: false}},
+      {name: overdue, in: query, description: "With `by`, a meter that has an `_interval` must also have been silent for one and a half of those, or two and a half after a reading of the kind `energy`", schema: {type: boolean, default: false}},
       {name: by, in: query, description: "Labels. Each row then has `meters`, `silent` and `share`", explode: true, schema: {type: array, items: {type: string}}}]
     get: &silent {tags: [router], summary: The last row of each meter that has none since a time, x-scope: read, responses: *rows}
     post: *silent

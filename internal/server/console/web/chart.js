@@ -2,6 +2,7 @@
 
 import { cautionsOf, get, nanosPerMilli } from "./api.js";
 import { findGaps, findThin, intervalAt, measureIntervals, stretch } from "./gaps.js";
+import { fetchStretches } from "./labels.js";
 import { byId, figure, instant, rounded } from "./page.js";
 
 /** @import {Partition, Row, Rows, Settings, Summary} from "./api.js" */
@@ -36,17 +37,6 @@ function samplesOf(row, field) {
   return [{ time: (row.time + (row.end ?? row.time)) / 2, span: (row.end ?? row.time) - row.time, summary: row.end !== undefined, mean: count > 1 ? rounded(sum / count) : sum, min, max, count }];
 }
 
-/** @type {Record<string, number>} */
-const units = { y: 365 * 86400e3, w: 7 * 86400e3, d: 86400e3, h: hour, m: 60e3, s: 1000, ms: 1 };
-
-/** @param {string} meter @param {AbortSignal} signal @returns {Promise<Declared[]>} */
-async function fetchIntervals(meter, signal) {
-  /** @type {{rows: {from?: number, labels: Record<string, string>}[]}} */
-  const { rows } = await get("v1/labels", { meter }, signal);
-  const parse = (text = "") => [...text.matchAll(/(\d+)([a-z]+)/g)].reduce((sum, [, count, unit]) => sum + Number(count) * (units[unit] ?? 0), 0);
-  return rows.map(({ from = 0, labels }) => ({ from, interval: parse(labels._interval) }));
-}
-
 /** @param {Choice} choice @param {Settings} settings @param {AbortSignal} signal @returns {Promise<Series>} */
 export async function fetchSeries({ meter, field, from, to }, settings, signal) {
   const bucket = settings.cold_bucket / nanosPerMilli, step = Math.ceil((to - from) / maxSteps / bucket) * bucket;
@@ -60,7 +50,7 @@ export async function fetchSeries({ meter, field, from, to }, settings, signal) 
     // The readings are worth showing without their cutovers, of which the old ones need control.
     get("v1/partitions", { meter, from, to }, signal).catch(() => ({ partitions: [] })),
     // The note says so if the gaps had to be judged without these.
-    fetchIntervals(meter, signal).catch(() => []),
+    fetchStretches({ meter }, signal).then(({ stretches }) => stretches, () => []),
   ]);
   const samplesIn = (/** @type {Rows} */ { rows }) => rows.flatMap((row) => samplesOf(row, field));
   const samples = samplesIn(answer), { long } = measureIntervals(samples), margin = Math.min(marginFor(samples, long), Math.max(longestRaw, to - from));

@@ -3,7 +3,7 @@
 import { cautionsOf, get, nanosPerMilli } from "./api.js";
 import { curveField, tendCurve } from "./curve.js";
 import { costly, patience } from "./feed.js";
-import { byId, element, figure, instant, show, steadyOrder, tableRow } from "./page.js";
+import { byId, element, figure, instant, revealOnClick, show, steadyOrder, tableRow } from "./page.js";
 import { bind, link, view } from "./view.js";
 
 /** @import {Cautioned, Settings} from "./api.js" */
@@ -76,6 +76,8 @@ export function tendFeeders(names, settings, clock, trouble) {
     showOutages();
   }
 }
+
+revealOnClick("outages", "curve-choice");
 
 // A link's address has the whole view, so it follows any change of that.
 addEventListener("hashchange", showOutages);

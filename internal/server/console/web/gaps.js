@@ -14,6 +14,11 @@ const gapFactor = 2.5;
 const sameRate = 1.2;
 // So many like intervals in a row are a rate too. At an end of the readings, where no more can be seen, fewer are.
 const evenRun = 5, evenRunAtEnd = 3;
+// So many further summaries on either side help to tell a missed reading from a late one.
+const witnesses = 3;
+
+/** @param {Sample} a @param {Sample} b */
+const emptyBetween = (a, b) => b.time - a.time - (a.span + b.span) / 2;
 
 /** @param {number} a @param {number} b */
 const alike = (a, b) => a < b * sameRate && b < a * sameRate;
@@ -23,7 +28,7 @@ const alike = (a, b) => a < b * sameRate && b < a * sameRate;
  * @param {Sample} a @param {Sample} b @param {number} rate
  */
 function isLong(a, b, rate) {
-  const apart = b.time - a.time, empty = apart - (a.span + b.span) / 2;
+  const apart = b.time - a.time, empty = emptyBetween(a, b);
   // Each step that is longer than the rate has a reading, so even one empty step is an outage.
   const skipsStep = empty > 0 && Math.min(a.span, b.span, empty) > sameRate * rate;
   return rate > 0 && (skipsStep || empty > gapFactor * rate || apart > gapFactor * Math.max(a.span, b.span, rate));
@@ -65,11 +70,21 @@ export const intervalAt = (declared, time) => declared.findLast(({ from }) => fr
  * @param {Sample[]} samples @param {Declared[]} declared @param {Sample[]} past earlier summaries, which show the rates that the meter has had
  */
 export function findGaps(samples, declared, past) {
+  const intervalBefore = (/** @type {number} */ i) => i > 0 ? intervalAt(declared, samples[i - 1].time) : 0;
+  const isSuspect = (/** @type {number} */ i) => i > 0 && emptyBetween(samples[i - 1], samples[i]) > intervalBefore(i);
   return guessGaps(samples, past).map((guessed, i) => {
-    const a = samples[i - 1], b = samples[i], interval = a ? intervalAt(declared, a.time) : 0;
+    const interval = intervalBefore(i);
     if (interval === 0) return guessed;
-    // A summary's readings may lie anywhere in it, so only the empty time between two is known.
-    return b.time - a.time - (a.span + b.span) / 2 > (a.summary || b.summary ? interval : overdue * interval);
+    if (!isSuspect(i)) return false;
+    // A summary's readings may lie anywhere in it, so a reading is missing only if some summaries have too few between them.
+    const isNear = (/** @type {number} */ at) => samples[at]?.summary && intervalBefore(at) === interval && !isSuspect(at);
+    let [first, last] = [i - 1, i];
+    while (first > i - 1 - witnesses && isNear(first)) first--;
+    while (last < i + witnesses && isNear(last + 1)) last++;
+    return samples.slice(first, i).some((a, skipped) => samples.slice(i, last + 1).some((b, added) => {
+      const between = samples.slice(first + skipped + 1, i + added).reduce((count, s) => count + s.count, 0);
+      return emptyBetween(a, b) > (between + overdue) * interval;
+    }));
   });
 }
 

@@ -73,6 +73,16 @@ export function steadyOrder(id) {
   };
 }
 
+/**
+ * Brings an element into view whenever a link within another is followed.
+ * @param {string} links @param {string} target
+ */
+export function revealOnClick(links, target) {
+  byId(links, HTMLElement).addEventListener("click", (event) => {
+    if (event.target instanceof HTMLAnchorElement) byId(target, HTMLElement).scrollIntoView({ block: "nearest" });
+  });
+}
+
 /** @param {[content: Node | string, style?: string][]} cells */
 export function tableRow(cells) {
   return element("tr", {}, ...cells.map(([content, style = ""]) => element("td", { class: style }, content)));
