@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // fleetRows is how many points a fleet has.
@@ -303,6 +304,7 @@ func (n networked) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Du
 func TestABusyBucketIsWaitedForAndOneThatHangsIsNot(t *testing.T) {
 	c := fleet(1)
 	c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
+	meters := breadth.Of(20, 100) // Each is a scan, and the queries poll through all the hours that those take.
 	for _, busy := range []bool{true, false} {
 		simulated(t, c, func(w *sim.World, _ *query.Reader) {
 			held, most, memory := 0, 0, admit.NewMemory(w, 1<<30, true, false)
@@ -317,7 +319,7 @@ func TestABusyBucketIsWaitedForAndOneThatHangsIsNot(t *testing.T) {
 				c.Stores.BucketProgress = func() int64 { return int64(w.Elapsed() / (5 * time.Second)) }
 			}
 			some := allTime
-			for i := range 100 {
+			for i := range meters {
 				some.Meters = append(some.Meters, fmt.Sprintf("m%04d", i))
 			}
 			began := w.Elapsed()
@@ -325,7 +327,7 @@ func TestABusyBucketIsWaitedForAndOneThatHangsIsNot(t *testing.T) {
 				q := some
 				q.From = int64(i%2) * begin // every second one is small
 				n, err := countRows(query.NewReader(w, networked{c, w}).Run(t.Context(), q))
-				if busy && (err != nil || n != 4000) || !busy && (!strings.Contains(fmt.Sprint(err), "cold store") || w.Elapsed()-began > 10*time.Second) {
+				if busy && (err != nil || n != 40*meters) || !busy && (!strings.Contains(fmt.Sprint(err), "cold store") || w.Elapsed()-began > 10*time.Second) {
 					t.Errorf("busy %v: %d rows after %v: %v", busy, n, w.Elapsed()-began, err)
 				}
 				return nil
