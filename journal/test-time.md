@@ -88,3 +88,14 @@ Beside 8 busy loops on 4 cores it failed 2 runs of 2. Other tests of that rig se
 
 `TestStalledLongHeadsGiveUpTheirMemory` sent its good head while the port was still reading the others, which could then take its memory or outwait it. It now waits until they have stalled,
 and its good head is as large as theirs.
+
+## CI took 50 minutes
+
+| Part | Before | Cause | Change |
+|---|--:|---|---|
+| One batch of `role/query`, under the race detector | 1,574 s | `TestABusyBucketIsWaitedFor...` simulates 13 hours in which 100 queries poll every 50 ms. That takes 23 s without the detector | A plain run, and so the detector's, lists 20 meters: 11 s. The job `units` keeps all 100 |
+| `server/api`, under the detector | 302 s | Its tests ran one after another | Dealt out: 79 s on 4 cores |
+| `trials` | 1,276 s | Batches of 16 neighbours, such as all the scenes at the peak, each with a link of its own | One link, and a process for each test |
+
+Timed one by one, the simulator's 640 tests compute for about 1,900 s with 10 seeds of each kind of trial. The longest are `TestBillsAreExactOrMarked...`, at over 150 s, and
+ten others of 40 to 75 s. `role/query` under the detector now computes for about 1,050 s, and its longest test takes two minutes.
