@@ -125,6 +125,7 @@ type result struct {
 	costs map[string]float64
 	// filed has the bytes a point of each kind of file.
 	filed map[string]float64
+	sent  traffic
 	// rate is the points a second, and written and read are the disk's bytes a point, during the sample.
 	rate, written, read float64
 }
@@ -199,7 +200,7 @@ func (s *setup) drive(ctx context.Context, p plan, bed *testbed.Testbed) (*resul
 	for stage, nanoseconds := range used.byStage(max(1, p.config.Speed)) {
 		r.costs[stage] = nanoseconds / points
 	}
-	r.filed = map[string]float64{}
+	r.filed, r.sent = map[string]float64{}, used.sent.per(points)
 	for kind, bytes := range used.filed {
 		r.filed[kind] = bytes / points
 	}

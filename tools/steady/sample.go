@@ -26,12 +26,17 @@ type usage struct {
 	processor, written, read float64
 	// filed has the bytes of the new files of each kind.
 	filed map[string]float64
+	sent  traffic
 }
 
 // sample profiles every process for a time.
 func sample(ctx context.Context, bed *testbed.Testbed, length time.Duration) (usage, error) {
 	processes := bed.Processes()
 	before, err := counted(processes)
+	if err != nil {
+		return usage{}, err
+	}
+	sentBefore, err := sentByStores(ctx, processes)
 	if err != nil {
 		return usage{}, err
 	}
@@ -57,8 +62,12 @@ func sample(ctx context.Context, bed *testbed.Testbed, length time.Duration) (us
 	if err != nil {
 		return usage{}, err
 	}
+	sent, err := sentByStores(ctx, processes)
+	if err != nil {
+		return usage{}, err
+	}
 	merged, err := profile.Merge(profiles)
-	return usage{merged, after.processor - before.processor, after.written - before.written, after.read - before.read, filed}, err
+	return usage{merged, after.processor - before.processor, after.written - before.written, after.read - before.read, filed, sent.since(sentBefore)}, err
 }
 
 func fetchProfile(ctx context.Context, p *local.Process, length time.Duration) (*profile.Profile, error) {

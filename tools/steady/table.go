@@ -38,6 +38,7 @@ func (t table) print(out io.Writer, s *setup) {
 			fmt.Fprintf(out, "The %s run: %.2f M points/s, worst p99 %.0f ms, %.1f B written and %.1f B read a point, %.2f ms a query.\n",
 				r.name, r.rate/1e6, r.WorstWindowP99, r.written, r.read, r.costs[queryStage]*r.rate/1e6/s.queryRate)
 			r.printFiles(out)
+			r.sent.print(out)
 		}
 	}
 	fmt.Fprintf(out, "Memory: %.0f resident bytes a meter, which leave %.1f GiB for the page cache.\n", s.meterBytes, s.freeBytes()/(1<<30))

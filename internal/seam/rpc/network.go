@@ -64,6 +64,8 @@ type Receiver interface {
 type Stats struct {
 	MessagesSent, MessagesReceived int64
 	BytesSent, BytesReceived       int64
+	// MessagesFor and BytesFor divide what was sent by its Purpose.
+	MessagesFor, BytesFor [Purposes]int64
 	// Connections is the number open now.
 	Connections int64
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/role/store"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // metrics takes the samples of one scrape. The parts of a node keep plain counters, which are read
@@ -57,6 +58,11 @@ func nodeMetrics(m metrics, n *node.Node) {
 	m.counter("peer_received_messages", "Messages received from other nodes.", traffic.MessagesReceived)
 	m.counter("peer_sent_bytes", "Bytes sent to other nodes.", traffic.BytesSent)
 	m.counter("peer_received_bytes", "Bytes received from other nodes.", traffic.BytesReceived)
+	for purpose := range rpc.Purposes {
+		labels := prometheus.Labels{"purpose": purpose.String()}
+		m.add(prometheus.CounterValue, "purpose_sent_messages_total", "Messages sent to other nodes, by purpose.", float64(traffic.MessagesFor[purpose]), labels)
+		m.add(prometheus.CounterValue, "purpose_sent_bytes_total", "Bytes sent to other nodes, by purpose.", float64(traffic.BytesFor[purpose]), labels)
+	}
 	m.counter("relayed_calls", "Writes that this node has passed on for other routers.", n.Agent.Relayed())
 	timeMetrics(m, n.Agent.Endpoint)
 	view, now := n.Agent.View(), n.Agent.Runtime.Now()

@@ -175,9 +175,12 @@ func writerTo(w io.Writer) func(net.Buffers) (int64, error) {
 func (l *link) put(write func(net.Buffers) (int64, error), frames []frame) error {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	l.network.messagesSent.Add(int64(len(frames)))
-	n, err := write(e.encode(frames))
-	l.network.bytesSent.Add(n)
+	for _, f := range frames {
+		purpose := f.header.Kind.Purpose()
+		l.network.messagesSent[purpose].Add(1)
+		l.network.bytesSent[purpose].Add(int64(headerBytes + rpc.BodySize(f.body)))
+	}
+	_, err := write(e.encode(frames))
 	return err
 }
 

@@ -53,7 +53,8 @@ type Network struct {
 	mu    sync.RWMutex
 	links map[route]*link
 
-	messagesSent, messagesReceived, bytesSent, bytesReceived, connections atomic.Int64
+	messagesReceived, bytesReceived, connections atomic.Int64
+	messagesSent, bytesSent                      [rpc.Purposes]atomic.Int64
 }
 
 // route names the main or the bulk connection to one peer.
@@ -119,11 +120,12 @@ func (n *Network) Congested() time.Duration { return n.congestion.total() }
 
 // Stats implements rpc.Network.
 func (n *Network) Stats() rpc.Stats {
-	return rpc.Stats{
-		MessagesSent: n.messagesSent.Load(), MessagesReceived: n.messagesReceived.Load(),
-		BytesSent: n.bytesSent.Load(), BytesReceived: n.bytesReceived.Load(),
-		Connections: n.connections.Load(),
+	s := rpc.Stats{MessagesReceived: n.messagesReceived.Load(), BytesReceived: n.bytesReceived.Load(), Connections: n.connections.Load()}
+	for p := range rpc.Purposes {
+		s.MessagesFor[p], s.BytesFor[p] = n.messagesSent[p].Load(), n.bytesSent[p].Load()
+		s.MessagesSent, s.BytesSent = s.MessagesSent+s.MessagesFor[p], s.BytesSent+s.BytesFor[p]
 	}
+	return s
 }
 
 // Close stops listening and then ends every connection, so the port is free by the time that a peer notices.
