@@ -92,6 +92,9 @@ const FormatNamedRules Format = 6
 // FormatErasedBelow has, in the record of edits, the end of the time of the deletes that it has dropped.
 const FormatErasedBelow Format = 6
 
+// FormatGlossaries has entries that travel without the ids which a follower has been sent before.
+const FormatGlossaries Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

@@ -56,7 +56,10 @@ func (a *applier) run() {
 			sched.Sleep(r.host.Runtime, retryPause)
 		}
 	}
-	r.locked(func() { a.finished = true })
+	r.locked(func() {
+		a.finished = true
+		r.storage.restorer.setOpen(false)
+	})
 	r.changed.Changed()
 }
 

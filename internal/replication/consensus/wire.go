@@ -88,7 +88,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 // word packs the remark's flags and small fields into one number.
 func (a remark) word() uint64 {
 	return flag(a.coverSilent) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
-		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | a.bulk<<11
+		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | flag(a.glossary)<<10 | a.bulk<<11
 }
 
 // Programs before cluster format 5 read only the bits of a remark's delay below additionShift.
@@ -130,7 +130,7 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	word := r.Uint()
 	a.coverSilent, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
 	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>11
-	a.willing, a.isolated, a.needsRelief = word>>7&1 != 0, word>>8&1 != 0, word>>9&1 != 0
+	a.willing, a.isolated, a.needsRelief, a.glossary = word>>7&1 != 0, word>>8&1 != 0, word>>9&1 != 0, word>>10&1 != 0
 	delay := r.Uint()
 	a.delay = time.Duration(uint32(delay)) * time.Millisecond
 	a.readAddition(delay >> additionShift)
@@ -195,6 +195,7 @@ func (r *Replica) send(m *pb.Message) {
 	}
 	if m.GetType() == pb.MsgApp {
 		assume(checkOutgoing(m.Entries, r.log, r.lineage.Newest()))
+		m.Entries = r.storage.abridger.entriesFor(m, r.peers.said(m.GetTo()))
 	}
 	h.outbox.mu.Lock()
 	i := slices.IndexFunc(h.outbox.frames, func(f frame) bool { return f.addr == addr })
@@ -244,6 +245,7 @@ func (h *Host) receive(req *rpc.Request) {
 				h.uplink.NoteQueue(a.queued)
 			}
 			h.learnAddress(group, m.GetFrom(), req.From)
+			r.restore(m)
 			r.step(m, a, req.From, age)
 		}
 	})
