@@ -95,6 +95,9 @@ const FormatErasedBelow Format = 6
 // FormatGlossaries has entries that travel without the ids which a follower has been sent before.
 const FormatGlossaries Format = 6
 
+// FormatStragglers has sheets in which the times of late points have a column of their own.
+const FormatStragglers Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

@@ -27,8 +27,11 @@ var (
 )
 
 // AppendCall appends the bundles of some valid records, which lie end to end.
-func AppendCall(dst, records []byte) []byte {
-	e := encoders.Get().(*encoder)
+func AppendCall(dst, records []byte) []byte { return Plain.AppendCall(dst, records) }
+
+// AppendCall is that function for sheets of any form.
+func (f Form) AppendCall(dst, records []byte) []byte {
+	e := takeEncoder(f)
 	defer encoders.Put(e)
 	e.records.Set(records)
 	first := 0
@@ -181,7 +184,7 @@ func (c *Call) AppendRecord(dst []byte, i int) []byte {
 // AppendNumbered appends the call's sheets with the numbers of a table, which may be nil. Unless omitted is nil, it has a byte for each
 // point, and only those with a zero are appended.
 func (c *Call) AppendNumbered(dst []byte, table Table, omitted []byte) []byte {
-	e := encoders.Get().(*encoder)
+	e := takeEncoder(Plain)
 	defer encoders.Put(e)
 	e.numbers[0] = Unnumbered
 	for i := range c.Sheets {

@@ -136,6 +136,7 @@ func FuzzACallHasOnlyValidPoints(f *testing.F) {
 	for seed := range uint64(8) {
 		f.Add(callOf(drawPoints(seed), drawPoints(seed+8)))
 	}
+	f.Add(lateCall(WithStragglers))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var call Call
 		if call.Read(slices.Clip(data)) != nil {

@@ -3,7 +3,6 @@ package sheet
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -120,12 +119,7 @@ func (p *Points) addSheet(d *varint.Reader) {
 	body := d.Rest
 	shapes := readCount(d)
 	readPartitions(d, p.Partitions[s.From:])
-	s.Unit = units[d.Below(len(units))]
-	var column bulk.Column
-	if column.Read(d, count); !d.Bad {
-		s.Newest = column.Multiples(p.Times[s.From:], s.Unit)
-	}
-	s.Oldest, s.mayOverflow = column.Least*s.Unit, !column.Within(0, math.MaxInt64/s.Unit)
+	p.readTimes(d, &s)
 	if shapes == 1 {
 		p.addShape(d, inOrder[:count])
 	} else {

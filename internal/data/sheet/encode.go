@@ -31,9 +31,6 @@ const (
 	runPoints = 12
 )
 
-// units has those of time that a sheet may have.
-var units = [...]int64{1, 1e3, 1e6, 1e9}
-
 // A Table numbers meters.
 type Table interface {
 	// Number sets a number, or Unnumbered, for the meter of each point. It returns the identity of the numbering, under which
@@ -44,6 +41,7 @@ type Table interface {
 // encoder is the space in which sheets are worked out.
 type encoder struct {
 	batch.Transposed
+	form     Form
 	kept     []byte // records that the encoder has made itself
 	lengths  []int  // of the parcels of the bundle in hand
 	records  batch.Records
@@ -57,12 +55,19 @@ type encoder struct {
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
+// takeEncoder returns one of the encoders, which the caller puts back.
+func takeEncoder(form Form) *encoder {
+	e := encoders.Get().(*encoder)
+	e.form = form
+	return e
+}
+
 // AppendPoints appends the sheets of some points, with no numbers. It fails unless they are all valid.
 func AppendPoints(dst []byte, points *batch.Points) ([]byte, error) {
 	if err := points.Validate(); err != nil {
 		return dst, err
 	}
-	e := encoders.Get().(*encoder)
+	e := takeEncoder(Plain)
 	defer encoders.Put(e)
 	e.kept = points.AppendRecords(e.kept[:0])
 	e.records.Set(e.kept)
@@ -85,7 +90,7 @@ func (e *encoder) appendBody(dst []byte) []byte {
 	count := e.Len()
 	integers := e.integers[:count]
 	dst = append(dst, byte(len(e.Shapes)-1))
-	dst = appendTimes(e.appendPartitions(dst), e.Times, integers)
+	dst = e.appendTimes(e.appendPartitions(dst))
 	if len(e.Shapes) > 1 {
 		for i, shape := range e.ShapeOf[:count] {
 			integers[i] = int64(shape)
@@ -169,33 +174,6 @@ func (e *encoder) appendPartitions(dst []byte) []byte {
 		e.integers[uint8(i)] = int64(partition)
 	}
 	return bulk.AppendColumn(append(dst[:start], 0), e.integers[:len(partitions)])
-}
-
-func appendTimes(dst []byte, times, integers []int64) []byte {
-	unit := 0
-	switch {
-	case divide(integers, times, 1e9):
-		unit = 3
-	case divide(integers, times, 1e6):
-		unit = 2
-	case divide(integers, times, 1e3):
-		unit = 1
-	default:
-		integers = times
-	}
-	return bulk.AppendColumn(append(dst, byte(unit)), integers)
-}
-
-// divide reports whether all the times are multiples of the unit. It is inlined, and so divides by a constant.
-func divide(quotients, times []int64, unit uint64) bool {
-	quotients = quotients[:len(times)]
-	for i, time := range times {
-		n := uint64(time) / unit
-		if quotients[i] = int64(n); n*unit != uint64(time) || time < 0 {
-			return false
-		}
-	}
-	return true
 }
 
 // appendField appends the kth values of the points at some places.

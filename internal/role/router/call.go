@@ -8,7 +8,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -119,7 +118,7 @@ func (c *call) body() [][]byte {
 		for _, p := range c.parcels {
 			records = append(records, p.records...)
 		}
-		c.bundles = sheet.AppendCall(c.bundles[:0], records)
+		c.bundles = c.parcels[0].form.AppendCall(c.bundles[:0], records)
 		c.pieces = append(c.pieces, c.bundles)
 	}
 	return c.pieces

@@ -30,6 +30,7 @@ type parcel struct {
 	buffer           *[]byte // that holds either
 	lines            []uint32
 	next             *parcel
+	form             sheet.Form // of its sheets, once it is closed
 
 	router  *Router
 	request *request // nil once the request has given up on it
@@ -68,7 +69,8 @@ func (p *parcel) reserve(bytes int, progress float64) {
 }
 
 // close ends the adding of points.
-func (p *parcel) close() {
+func (p *parcel) close(form sheet.Form) {
+	p.form = form
 	batch.Record(p.records).OpenParcel()
 	if p.weight = len(p.records); len(p.lines) >= sheet.LargeParcel {
 		p.pack()
@@ -86,7 +88,7 @@ func (p *parcel) seal(q *request, c class) {
 func (p *parcel) pack() {
 	room := buffers.Get(len(p.records))
 	defer buffers.Put(room)
-	bundles := sheet.AppendCall((*room)[:0], p.records)
+	bundles := p.form.AppendCall((*room)[:0], p.records)
 	buffers.Put(p.buffer)
 	p.buffer = buffers.Get(len(bundles))
 	p.records, p.bundles = nil, (*p.buffer)[:copy(*p.buffer, bundles)]
@@ -128,6 +130,7 @@ func (p *parcel) recycle() *parcel {
 
 // A sorter gathers a request's points into one chain of parcels for each route.
 type sorter struct {
+	form   sheet.Form
 	chains []chain
 	places []int32 // by route: 1 plus the index of its chain, or 0 if it has none
 }
@@ -139,9 +142,9 @@ type chain struct {
 }
 
 // open returns the parcel that takes the chain's next points.
-func (c *chain) open() *parcel {
+func (c *chain) open(form sheet.Form) *parcel {
 	if len(c.last.records) >= parcelLimit {
-		c.last.close()
+		c.last.close(form)
 		c.last.next = parcels.Get().(*parcel)
 		c.last = c.last.next
 	}
@@ -164,7 +167,7 @@ func (s *sorter) take(stage *batch.Stage, routes *[batch.StageLen]route, lines *
 			continue
 		}
 		c, record := s.chainFor(routes[i]), stage.At(i)
-		into := c.open()
+		into := c.open(s.form)
 		if len(into.records)+len(record)+batch.ShortRecordLen > cap(into.records) {
 			coming := 0
 			for _, to := range routes[i:stage.Len()] {
