@@ -215,7 +215,7 @@ func (a *applier) applyShape(s *sheet.Sheet, shape *sheet.Shape, m *memtable) er
 	p.Shape(m.frames[p.frame], s, shape, times)
 	return m.add(p, func(i int) error {
 		l.misfits++
-		return m.putPlain(p.numbers[i], p.partitions[i], times[i], values(i))
+		return m.putPlain(p.numbers[i], p.partitions[i], l.fields, times[i], values(i))
 	})
 }
 
@@ -239,7 +239,7 @@ func (a *applier) put(meter, partition uint32, time int64, values *point.Sparse)
 	frame := m.frameFor(l.layout, time, time, a.Floor())
 	if !a.single.One(m.frames[frame], time, values) {
 		l.misfits++
-		return m.putPlain(meter, partition, time, values)
+		return m.putPlain(meter, partition, l.fields, time, values)
 	}
 	return m.put(meter, partition, frame, a.single.Rows)
 }

@@ -17,6 +17,8 @@ const (
 	// minRoom and maxRoom bound the words of a first cell. If nothing is known of its meter, it has room for minRoom
 	// rows.
 	minRoom, maxRoom = 3, 1<<usedBits - 1
+	// mostGuessedRoom bounds that, since one wide row would otherwise take as much for each other meter of its page.
+	mostGuessedRoom = 24
 	// The weight of a further cell is its number of rows, and at least minWeight. A meter whose further cells weigh
 	// over maxWeight in all is busy, and its rows move to a series.
 	minWeight = 8
@@ -78,6 +80,8 @@ type cells struct {
 	// lean is set while memory is short. Flushes then come before a meter has reported minRoom times, and each costs by the meter. So
 	// a first cell may have room for a single row.
 	lean bool
+	// full reports whether the memtables have used up their room. A few points open many pages, so those then get no room to spare.
+	full func() bool
 }
 
 // leastRoom returns how many rows, or words, a first cell has room for at least.
@@ -118,8 +122,11 @@ func (s *cells) open(meter uint32, rowWords int) (cell, error) {
 	}
 	s.pages = append(s.pages, make([]page, max(int(meter/pageMeters)+1-len(s.pages), 0))...)
 	p := &s.pages[meter/pageMeters]
-	if p.room == 0 {
-		p.room = s.leastRoom() * uint32(rowWords)
+	switch {
+	case s.full():
+		p.room = 1
+	case p.room == 0:
+		p.room = min(s.leastRoom()*uint32(rowWords), mostGuessedRoom)
 	}
 	words, _, err := s.words.Take(pageMeters * int(1+p.room))
 	if err != nil {

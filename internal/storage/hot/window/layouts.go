@@ -58,9 +58,14 @@ func (ls *learners) of(fields, whole point.FieldSet) *learner {
 
 // endPeriod forgets the learners that have had no point since the last call.
 func (ls *learners) endPeriod() {
-	ls.own, ls.others = slices.DeleteFunc(ls.own, func(l *learner) bool { return l.idle }), nil
+	ls.own = slices.DeleteFunc(ls.own, func(l *learner) bool { return l.idle })
 	for _, l := range ls.own {
 		l.idle = true
+	}
+	if ls.others != nil && ls.others.idle {
+		ls.others = nil
+	} else if ls.others != nil {
+		ls.others.idle = true
 	}
 }
 

@@ -49,7 +49,10 @@ type memtable struct {
 
 func newMemtable(cfg *Config, t *table) *memtable {
 	m := &memtable{cfg: cfg, table: t, plain: map[point.FieldSet]int{}, busy: map[uint32]*series{}}
-	m.lean = cfg.Shared.short(nearlyFull)
+	m.lean, m.full = cfg.Shared.short(nearlyFull), func() bool {
+		m.countBytes()
+		return cfg.Shared.short(1)
+	}
 	m.oldest.Store(math.MaxInt64)
 	m.last.Store(-1)
 	t.Retain()
@@ -167,9 +170,10 @@ func (m *memtable) put(meter, partition uint32, frame int, row []uint64) error {
 	return nil
 }
 
-// putPlain is put for a point that suits no layout.
-func (m *memtable) putPlain(meter, partition uint32, time int64, values *point.Sparse) error {
-	frame := m.plainFrame(values.Fields)
+// putPlain is put for a point that does not suit its learner's layout. It is given the learner's fields, since a frame for each point's
+// own would leave none for the layouts that are yet to be learnt.
+func (m *memtable) putPlain(meter, partition uint32, fields point.FieldSet, time int64, values *point.Sparse) error {
+	frame := m.plainFrame(fields)
 	m.single.One(m.frames[frame], time, values)
 	return m.put(meter, partition, frame, m.single.Rows)
 }
@@ -196,6 +200,10 @@ func (m *memtable) count(points int, oldest, last, typical int64) {
 	if last > m.last.Load() {
 		m.last.Store(last)
 	}
+	m.countBytes()
+}
+
+func (m *memtable) countBytes() {
 	if size := m.words.Bytes() + m.heap; size != m.size {
 		m.cfg.Shared.unflushed.Add(int64(size - m.size))
 		m.size = size
