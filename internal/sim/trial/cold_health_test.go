@@ -104,3 +104,17 @@ func TestASweepThatKeepsFailingReachesHealth(t *testing.T) {
 		s.awaitProblem("work_stuck", false, time.Minute)
 	}, func(s *cluster.Settings) { s.ColdRetention = 16 * time.Minute })
 }
+
+func TestNoWorkCountsAsStuckForAnOutageThatHasEnded(t *testing.T) {
+	inSaver(t, 7*24*time.Hour, func(s *saver) {
+		s.writeFor(5)
+		s.cold.Failure = 1
+		s.Sleep(200 * time.Second)
+		s.cold.Failure = 0
+		for range 90 {
+			s.Sleep(time.Second)
+			s.require(!s.hasProblem("work_stuck"), "work counts as stuck")
+		}
+		s.require(!s.hasProblem("cold_unreadable"), "the outage has not ended")
+	})
+}

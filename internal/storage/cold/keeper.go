@@ -176,6 +176,7 @@ func (k *Keeper) Step() (worked bool, err error) {
 		worked, c.refused = worked || did && failure == nil, errors.Is(failure, objstore.ErrNotPut)
 	}
 	k.firstLook = nil
+	k.excuseOutage()
 	k.health.update(func(h *Health) {
 		h.Refused, h.Stuck = false, nil
 		for _, c := range k.chores {
@@ -183,6 +184,17 @@ func (k *Keeper) Step() (worked bool, err error) {
 		}
 	})
 	return worked, err
+}
+
+// excuseOutage forgets the chores' failures while the bucket is known to fail. Health names that cause itself, and a chore may rest
+// for long after it has ended.
+func (k *Keeper) excuseOutage() {
+	if k.tier.Failure() == nil {
+		return
+	}
+	for i := range k.chores {
+		k.chores[i].failure = Failure{}
+	}
 }
 
 // renew reads the group's present settings and catalog.
