@@ -116,7 +116,11 @@ func (m manager) settings(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return shown(view.Settings), nil
+	settings := shown(view.Settings)
+	if accessOf(r).IsLimited() && settings.ColdURL != "" { // An import needs to know only that there is one.
+		settings.ColdURL = "hidden"
+	}
+	return settings, nil
 }
 
 // shown returns the settings with the max-age that is in force, in place of the 0 that stands for its default.

@@ -267,6 +267,8 @@ func TestAnEditorCorrectsItsOwnMetersAndErasesNothing(t *testing.T) {
 		l.run(append(allowed[1:], "--token", allowed[0])...)
 	}
 	l.expect(north, "/v1/status/cold", 200, `"time"`)
+	l.expect(north, "/v1/settings", 200, `"cold_url":"hidden"`)
+	l.expect(whole, "/v1/settings", 200, `"cold_url":"http`)
 	l.expect(north, "/v1/history?prefix=&from="+l.at(0)+"&to="+l.at(1), 200, `"token":"vee-north"`, `"old":{"load":1},"new":{"load":5}`)
 	if said, err := l.try("import", table("north/a", old), "--token", north); err != nil || strings.Contains(said, "Cannot tell") {
 		t.Errorf("an import by a token with a prefix said %q: %v", said, err)
