@@ -98,6 +98,9 @@ const FormatGlossaries Format = 6
 // FormatStragglers has sheets in which the times of late points have a column of their own.
 const FormatStragglers Format = 6
 
+// FormatQuiet has listings of unheard meters that include those whose labels have ended within the range.
+const FormatQuiet Format = 6
+
 // NewestFormat is the highest format that this program supports.
 const NewestFormat Format = 6
 

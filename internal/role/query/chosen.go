@@ -245,7 +245,7 @@ func (p *pager) withUnheard(source cursor) cursor {
 				// The scan has gone past this meter, so the next page cannot go on with it.
 				p.next, p.cold.cold.rows, in = position{string(roll.Meter), p.req.sel.From}, nil, lookahead{source: noRows}
 			default:
-				row, never.Meter, chosen = never, roll.Meter, roll.call(roll.Meter, roll.Rows) && roll.labelled
+				row, never.Meter, chosen = never, roll.Meter, roll.call(roll.Meter, roll.Rows) && (roll.labelled || p.req.survey.moment == upToEnd)
 				if p.work += runWork; p.work >= p.pauseAt {
 					in.err = p.pause()
 				}

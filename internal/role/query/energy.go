@@ -91,17 +91,18 @@ func (r *Reader) energySurvey(q *plan.Plan, field int, hold time.Duration) (*sur
 
 func (r *Reader) openEnergy(ctx context.Context, q plan.Plan, field int, grouping plan.Group, s *survey) (*Answer, error) {
 	q.Skip, s.terms.Due = plan.Only(field), r.nowOf(ctx)-int64(arrivalTime)
+	var quiet quietMeters
 	if s.terms.Kind.Quantity.IsTotal() {
 		s.margins = r.marginsOf(q, s)
 		if len(q.Meters) > 0 && len(q.Tests)+len(grouping.By) == 0 {
 			s.named = q.Meters
 		} else {
-			r.nameSilentMeters(ctx, q, s)
+			quiet = r.nameSilentMeters(ctx, q, s)
 		}
 	}
 	a, err := r.open(ctx, q, program{op: opSumByMeter, group: grouping, survey: s})
 	if err == nil {
-		a.Aside(a.warnOfAbsentMeters)
+		a.Aside(func() { a.warnOfAbsentMeters(quiet) })
 	}
 	return a, err
 }

@@ -30,10 +30,13 @@ type absence struct {
 }
 
 // warnOfAbsentMeters names the first of those.
-func (a *Answer) warnOfAbsentMeters() {
+func (a *Answer) warnOfAbsentMeters(quiet quietMeters) {
 	s := a.program.survey
 	// A total's named meters have accounts, which show that.
 	if s.terms.OnlyBreaks || s.older || s.unlisted || len(s.named) > 0 && !s.namesSilent || a.plan.NoMeters || max(0, a.Begins) >= min(a.To, s.terms.Due) {
+		return
+	}
+	if quiet.known && len(quiet.ids) == 0 {
 		return
 	}
 	patience := coldPatience
@@ -41,7 +44,7 @@ func (a *Answer) warnOfAbsentMeters() {
 		patience = pageTimeout
 	}
 	search := absence{answer: a, deadline: sched.After(a.reader.rt, min(patience, a.deadline.Left()/2)), byID: len(a.plan.Meters) > 0 && len(a.plan.Tests) == 0}
-	whole := search.listLastRows() && (len(search.absent) > 0 || search.followField())
+	whole := search.listLastRows(quiet) && (len(search.absent) > 0 || search.followField())
 	var names []string
 	for _, meter := range slices.Sorted(slices.Values(search.absent)) {
 		names = append(names, fmt.Sprintf("%+q", meter))
@@ -63,7 +66,7 @@ func (x *absence) survey() *survey {
 
 // listLastRows judges each meter by its last row, and reports whether it could. Only a bill or a list keeps the unsure ones, since
 // following those costs far more than a sum over a fleet that has the field in few of its meters.
-func (x *absence) listLastRows() (whole bool) {
+func (x *absence) listLastRows(quiet quietMeters) (whole bool) {
 	a, s, listing := x.answer, x.answer.program.survey, x.survey()
 	q := plan.Plan{Scan: a.plan.Scan, Filter: a.plan.Filter, Terms: plan.Terms{Timeout: max(1, x.deadline.Left())}}
 	if q.From, q.To = x.lookBack(), a.sel.To; x.byID {
@@ -72,12 +75,15 @@ func (x *absence) listLastRows() (whole bool) {
 	if tables := instantOf(a.ctx).tables.Load(); tables != nil && (s.byMeter && !x.byID || s.labels.Object != "") {
 		listing.labels, listing.unheard = tables.Version, true
 	}
+	if quiet.known {
+		q.Meters = quiet.ids
+	}
 	last, err := a.reader.open(a.inner(), q, program{op: opNewest, survey: listing})
 	if err != nil {
 		return false
 	}
 	defer last.Close()
-	if !s.byMeter && len(q.Meters) == 0 {
+	if !s.byMeter && len(a.plan.Meters) == 0 {
 		last.keepBefore(a.sel.From)
 	}
 	unmet := q.Meters[:flag(x.byID, int64(len(q.Meters)))]

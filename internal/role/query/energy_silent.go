@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/role/query/plan"
@@ -22,19 +23,34 @@ const mostListed = 1 << 17
 // mostSilent bounds those that are found. Each has an account, and a place in the requests.
 const mostSilent = 2 * mostWaiting
 
+// quietMeters has, if that is known, all the chosen meters that have no reading near the range, in order. Only those can be silent or absent.
+type quietMeters struct {
+	known bool
+	ids   []string
+}
+
 // nameSilentMeters has a report of energy treat as named the chosen meters that may have risen across its range. If they cannot
 // all be found out, the answer is an estimate.
-func (r *Reader) nameSilentMeters(ctx context.Context, q plan.Plan, s *survey) {
+func (r *Reader) nameSilentMeters(ctx context.Context, q plan.Plan, s *survey) (quiet quietMeters) {
 	if max(0, q.From) >= q.To || q.To >= s.horizon-max(int64(s.terms.Hold), s.margins[laterSide]) || q.NoMeters {
-		return
+		return quiet
 	}
 	q.Wanted, q.Memory, q.Timeout = 0, 0, min(pageTimeout, cmp.Or(q.Timeout, DefaultTimeout))
 	listing := &survey{choice: choice{moment: upToEnd}, since: max(0, q.From), errand: errand{labelsBefore: q.To, horizon: s.horizon, confirmed: s.confirmed}}
 	// The report finds a meter by any reading in its reach.
 	from, to := around(point.Span{From: q.From, To: q.To}, int64(s.terms.Hold), int64(s.terms.Hold))
 	bucket := int64(s.terms.Bucket)
-	heard, whole := r.reporting(ctx, q, listing, point.Span{From: roundUp(from, bucket), To: roundDown(to, bucket)}, nil, mostListed)
-	if s.namesSilent = true; whole {
+	near, whole := point.Span{From: roundUp(from, bucket), To: roundDown(to, bucket)}, true
+	if needsLabels(q.Filter) && !q.Access.ByLabels() && r.View().Format >= cluster.FormatQuiet {
+		quiet, whole = r.listQuiet(ctx, q, listing, near)
+	}
+	var heard []string
+	if quiet.known {
+		q.Meters = quiet.ids
+	} else if whole {
+		heard, whole = r.reporting(ctx, q, listing, near, nil, mostListed)
+	}
+	if s.namesSilent = true; whole && (!quiet.known || len(quiet.ids) > 0) {
 		for _, meter := range heard {
 			q.Memory += len(meter) + int(unsafe.Sizeof(meter))
 		}
@@ -42,6 +58,38 @@ func (r *Reader) nameSilentMeters(ctx context.Context, q plan.Plan, s *survey) {
 		s.named, whole = r.reporting(ctx, q, listing, point.Span{From: q.From, To: q.To}, heard, mostSilent)
 	}
 	s.unlisted = !whole
+	return quiet
+}
+
+// needsLabels reports whether a filter is sure to refuse a meter that has none.
+func needsLabels(f plan.Filter) bool {
+	return slices.ContainsFunc(f.Tests, func(t plan.Test) bool {
+		return t.Label != plan.ID && t.Form == plan.OneOf && !t.Not && len(t.Texts) > 0 && !slices.Contains(t.Texts, "")
+	})
+}
+
+// listQuiet returns the opposite of reporting, for a query whose meters all have labels, and whether the stores have answered. It leaves
+// the meters unknown if they are too many for one request, or if no group has had the range.
+func (r *Reader) listQuiet(ctx context.Context, q plan.Plan, s *survey, near point.Span) (_ quietMeters, answered bool) {
+	deadline, listing := sched.After(r.rt, q.Timeout), *s
+	listing.unheard = true
+	var unheard, lacking []string
+	var listed, crowded bool
+	whole := r.eachRow(ctx, q, program{op: opNewest, survey: &listing}, func(last *Rows) bool {
+		if listed = true; last.Unheard() {
+			unheard = append(unheard, string(last.Meter))
+		} else if lacksField(last) {
+			lacking = append(lacking, string(last.Meter))
+		}
+		crowded = len(unheard)+len(lacking) > mostWaiting
+		return !crowded
+	})
+	if !whole || !listed {
+		return quietMeters{}, whole || crowded
+	}
+	terms := plan.Plan{Scan: plan.Scan{Skip: q.Skip}, Terms: plan.Terms{Timeout: deadline.Left()}}
+	_, lacking, whole = r.sending(ctx, terms, s, lacking, near, len(lacking)+1)
+	return quietMeters{whole, slices.Sorted(slices.Values(append(unheard, lacking...)))}, whole
 }
 
 // labelSilent gives the silent meters that wait the stays of their labels, since no store has sent those.
