@@ -16,6 +16,8 @@ import (
 const (
 	// The front is sized for leaders that are easyBusy, which leaves room for a heatwave's half as much again. It widens at hardBusy.
 	easyBusy, hardBusy = 0.45, 0.65
+	// Those marks are for the busiest leader, up to slowestFactor times the median. Beyond that it has other work, which no width would help.
+	slowestFactor = 1.5
 	// Leaders that are saturatedBusy do not see all that is offered, so the front then gets twice the width that their figures ask for.
 	saturatedBusy = 0.9
 	// Meters cost about double the first time that a group sees them, so a front that narrows keeps narrowingMargin in hand.
@@ -171,7 +173,8 @@ func (g gauging) bearable(others ...gauging) float64 {
 	return g.work + (easyBusy-g.busy)/slope
 }
 
-// leaderSurvey has the medians over the front's leaders. A host that is slower than the rest is replaced, and not widened for.
+// leaderSurvey has the medians over the front's leaders. But every request waits for the slowest of a narrow front, so there store has
+// how busy that one is.
 type leaderSurvey struct {
 	store, task gauging // the latter is the one task that applies a group's points
 	latest      float64 // how busy the busier of those two is now
@@ -179,6 +182,7 @@ type leaderSurvey struct {
 
 func (p *Planner) surveyLeaders(view *cluster.View, front map[timeline.GroupID]bool) (_ leaderSurvey, found bool) {
 	var work, busy, rates, applying, latest []float64
+	slowest := 0.0
 	for _, g := range dataGroups(view) {
 		state := p.groups[g.ID]
 		s := p.nodes[state.leader]
@@ -189,11 +193,16 @@ func (p *Planner) surveyLeaders(view *cluster.View, front map[timeline.GroupID]b
 		_, shareNow := state.history.applying(surgeSeconds)
 		work, busy, rates, applying = append(work, s.work), append(busy, s.strained()), append(rates, rate), append(applying, share)
 		latest = append(latest, max(shareNow, min(s.cpuNow, s.cpu+cpuMargin)))
+		// A newcomer's meters cost more, and a host that is about to be replaced needs no room.
+		if p.front.narrow && state.inFront.lasted(settleFor) && !p.slow(s) && p.robbery(s) <= 0 {
+			slowest = max(slowest, s.strained())
+		}
 	}
 	if len(work) == 0 {
 		return leaderSurvey{}, false
 	}
-	return leaderSurvey{gauging{median(work), median(busy)}, gauging{median(rates), median(applying)}, median(latest)}, true
+	typical := median(busy)
+	return leaderSurvey{gauging{median(work), min(max(slowest, typical), slowestFactor*typical)}, gauging{median(rates), median(applying)}, median(latest)}, true
 }
 
 // gaugeIdle notes how busy the quieter of the stores are that take no points, if many take none.

@@ -177,6 +177,24 @@ func TestAHeatwaveWidensTheFrontAndItNarrowsAfterwards(t *testing.T) {
 	}
 }
 
+func TestTheFrontWidensForItsSlowestLeaderButNotWithoutEnd(t *testing.T) {
+	f := narrowFarm(t, 0.05)
+	width, slow := f.width(), f.machines[f.view.Groups[f.view.Timeline.Current()[0].Group].Leader]
+	slow.speed *= slow.work / 0.55
+	f.stays(time.Minute, "the width", func() bool { return f.width() == width })
+	for _, m := range f.machines {
+		m.speed /= 1.35 // The median stays well under hardBusy.
+	}
+	f.until(time.Minute, "the front widens", func() bool { return f.width() > width })
+	if f.run(time.Minute); f.busiestMachine() > hardBusy {
+		t.Fatalf("a store is %.2f busy:\n%s", f.busiestMachine(), f.reasons())
+	}
+	slow.others = 0.25
+	if f.run(5 * time.Minute); f.width() > 3*width {
+		t.Fatal(f.reasons())
+	}
+}
+
 func TestTheFrontWidensForItsFlushesAndNotForScans(t *testing.T) {
 	f := narrowFarm(t, 0.05)
 	width := f.width()
