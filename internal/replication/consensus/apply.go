@@ -179,10 +179,8 @@ type replayJob struct {
 func (j *replayJob) set(running bool) {
 	switch {
 	case running && !j.running:
-		j.host.replays.Add(1)
 		j.job = j.host.Scheduler.Begin(admit.CatchUp, catchUpTime)
 	case j.running && !running:
-		j.host.replays.Add(-1)
 		j.job.End()
 		j.job = nil
 	}

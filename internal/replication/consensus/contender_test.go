@@ -9,39 +9,50 @@ import (
 
 const ms = time.Millisecond
 
-func TestWhenTheLeadMoves(t *testing.T) {
+const never = 0
+
+type leadCase struct {
+	state contender
+	in    leadSituation
+	move  leadMove
+	at    uint64 // the first tick with a move
+}
+
+func TestWhenAFollowerAsksForTheLead(t *testing.T) {
+	requireMoves(t, map[string]leadCase{
+		"a preferred follower":                {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
+		"one that was ready before":           {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
+		"one that has given way":              {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
+		"one that was deposed while late":     {state: contender{service: service{score: deposedTicks}}, in: leadSituation{preferred: true, ready: true, left: ampleSpare}, move: ask, at: 1 + firstProbation},
+		"one that failed, and would be short": {state: contender{cause: failing}, in: leadSituation{preferred: true, ready: true}, at: never},
+		"one that was only cut off":           {state: contender{cause: failing, claimAt: firstProbation, probation: firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: cutOffTicks},
+		"one that was cut off again":          {state: contender{claimAt: firstProbation, probation: 2 * firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: firstProbation},
+		"one that has less time":              {in: leadSituation{preferred: true, ready: true, leaders: easySpare}, at: never},
+		"one that is robbed":                  {in: leadSituation{preferred: true, ready: true, robbed: true}, at: never},
+		"one that was short, and would be":    {state: contender{cause: shortOfTime}, in: leadSituation{preferred: true, ready: true}, at: never},
+		"the same beside a starved leader":    {state: contender{cause: shortOfTime}, in: leadSituation{preferred: true, ready: true, starved: true}, move: ask, at: claimTicks},
+		"a robbed one, for maintenance":       {in: leadSituation{preferred: true, ready: true, robbed: true, leaders: easySpare, vacating: true}, move: ask, at: claimTicks},
+		"one that was short, for that":        {state: contender{cause: shortOfTime, claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true, vacating: true}, move: ask, at: claimTicks},
+		"one that has failed, for that":       {state: contender{cause: failing, claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true, vacating: true}, move: ask, at: firstProbation},
+		"one whose node is catching up":       {state: contender{putOffFor: behindTicks - 100}, in: leadSituation{preferred: true, ready: true, behind: true, spare: 100, leaders: ampleSpare}, move: ask, at: 99 + claimTicks},
+		"the same beside a busy leader":       {in: leadSituation{preferred: true, ready: true, behind: true, leaders: ampleSpare - 1}, move: ask, at: claimTicks},
+		"one that is not ready":               {in: leadSituation{preferred: true}, at: never},
+		"one that is not preferred":           {in: leadSituation{ready: true}, at: never},
+	})
+}
+
+func TestWhenALeaderPassesTheLeadOn(t *testing.T) {
 	only := func(a remark) func() []heir { return func() []heir { return []heir{{id: 2, remark: a}} } }
 	var (
 		none      = func() []heir { return nil }
 		quick     = only(remark{standing: current, willing: true, sought: true, delay: 30 * ms})
+		idle      = only(remark{standing: current, willing: true, delay: 30 * ms, spare: idleSpare})
 		doubtful  = only(remark{standing: current, willing: true, delay: doubtfulDelay})
 		lagging   = only(remark{standing: behind, willing: true})
 		spare     = only(remark{standing: unfit, willing: true, sought: true})
 		unwilling = only(remark{standing: current, sought: true})
 	)
-	const never = 0
-	for name, c := range map[string]struct {
-		state contender
-		in    leadSituation
-		move  leadMove
-		at    uint64 // the first tick with a move
-	}{
-		"a preferred follower":             {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
-		"one that was ready before":        {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
-		"one that has given way":           {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
-		"one that was deposed while late":  {state: contender{service: service{score: deposedTicks}}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1 + firstProbation},
-		"one that was only cut off":        {state: contender{claimAt: firstProbation, probation: firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: cutOffTicks},
-		"one that was cut off again":       {state: contender{claimAt: firstProbation, probation: 2 * firstProbation}, in: leadSituation{preferred: true, ready: true, leaderless: true}, move: ask, at: firstProbation},
-		"one that has less time":           {in: leadSituation{preferred: true, ready: true, leaders: easySpare}, at: never},
-		"one that is robbed":               {in: leadSituation{preferred: true, ready: true, robbed: true}, at: never},
-		"one that was short, and would be": {state: contender{cause: shortOfTime}, in: leadSituation{preferred: true, ready: true}, at: never},
-		"the same beside a starved leader": {state: contender{cause: shortOfTime}, in: leadSituation{preferred: true, ready: true, starved: true}, move: ask, at: claimTicks},
-		"a robbed one, for maintenance":    {in: leadSituation{preferred: true, ready: true, robbed: true, leaders: easySpare, vacating: true}, move: ask, at: claimTicks},
-		"one that was short, for that":     {state: contender{cause: shortOfTime, claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true, vacating: true}, move: ask, at: claimTicks},
-		"one that has failed, for that":    {state: contender{cause: failing, claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true, vacating: true}, move: ask, at: firstProbation},
-		"one that is not ready":            {in: leadSituation{preferred: true}, at: never},
-		"one that is not preferred":        {in: leadSituation{ready: true}, at: never},
-
+	requireMoves(t, map[string]leadCase{
 		"an idle leader":               {in: leadSituation{leading: true}, at: never},
 		"a leader that is leaving":     {in: leadSituation{leading: true, leaving: true, heirs: lagging}, move: handOver, at: 1},
 		"one that leaves with no heir": {in: leadSituation{leading: true, leaving: true, heirs: none}, at: never},
@@ -54,6 +65,8 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"a leader that is late":           {in: leadSituation{leading: true, delay: 200 * ms, heirs: quick}, move: giveWay, at: lateTicks},
 		"control's leader that is late":   {in: leadSituation{leading: true, delay: 200 * ms, patient: true, heirs: quick}, at: never},
 		"one that is merely overloaded":   {in: leadSituation{leading: true, delay: time.Minute, full: true, heirs: quick}, at: never},
+		"one that has lost its time":      {in: leadSituation{leading: true, delay: 250 * ms, full: true, crippled: true, heirs: idle}, move: giveWay, at: urgentTicks},
+		"the same with no idle heir":      {in: leadSituation{leading: true, delay: 250 * ms, full: true, crippled: true, heirs: quick}, at: never},
 		"one whose disk stalls on top":    {in: leadSituation{leading: true, delay: stallAfter, full: true, diskDelay: stallAfter, heirs: quick}, move: giveWay, at: urgentTicks},
 		"one whose group has stood still": {state: contender{excusedUntil: resumedTicks}, in: leadSituation{leading: true, delay: 2 * time.Second, heirs: quick}, move: giveWay, at: resumedTicks + urgentTicks - 1},
 		"one whose group stands still":    {in: leadSituation{leading: true, delay: 2 * time.Second, stoodStill: stillTicks, heirs: quick}, at: never},
@@ -66,7 +79,12 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"one that reaches only its spare": {in: leadSituation{leading: true, missed: true, heirs: spare}, move: giveWay, at: urgentTicks},
 		"one whose heir no caller asks":   {in: leadSituation{leading: true, missed: true, heirs: doubtful}, at: never},
 		"one whose heir was missed too":   {in: leadSituation{leading: true, missed: true, heirs: unwilling}, at: never},
-	} {
+	})
+}
+
+func requireMoves(t *testing.T, cases map[string]leadCase) {
+	t.Helper()
+	for name, c := range cases {
 		move, to, at := stay, uint64(0), uint64(never)
 		for c.in.now = 1; c.in.now <= 2*firstProbation && move == stay; c.in.now++ {
 			if move, to = c.state.decide(c.in); move != stay {

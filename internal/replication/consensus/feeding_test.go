@@ -93,6 +93,20 @@ func TestABusyNodeFirstFeedsTheFollowerThatIsToLead(t *testing.T) {
 	})
 }
 
+func TestANodeThatReturnsLeadsOnceItHasCaughtUpInAllItsGroups(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		s := startFeedScene(g, 3, 15, 10*time.Second)
+		for limit := g.w.Elapsed() + behindTicks*tickInterval/2; g.hosts[2].Replica(3).Leads() == 0; g.w.Sleep(tickInterval) {
+			if g.w.Elapsed() > limit {
+				t.Fatalf("c does not lead, and lags in the groups %v", s.lags())
+			}
+		}
+		if len(s.lags()) > 0 {
+			t.Errorf("c leads while it lags in the groups %v", s.lags())
+		}
+	})
+}
+
 func TestAFollowerCatchesUpThoughItsLeaderNeverHasTime(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		s := startFeedScene(g, 1, 2, 5*time.Second)

@@ -77,6 +77,7 @@ type Host struct {
 	fileServer  *transfer.Server
 	uplink      *transfer.Uplink
 	link        linkMeter
+	pulse       pulse
 	folders     folderWatch
 
 	view      atomic.Pointer[cluster.View]
@@ -96,7 +97,6 @@ type Host struct {
 	reserve  atomic.Int64
 	owing    atomic.Int64  // what was owed at the last tick, and what entries and copies have been granted since
 	left     atomic.Uint64 // the disk's room
-	replays  atomic.Int64  // replicas that apply a backlog
 	mending  atomic.Int64
 	tally    atomic.Int64
 
@@ -266,6 +266,7 @@ func (h *Host) tickLoop() {
 		due := sched.After(h.Runtime, tickInterval)
 		sleep.Wait(tickInterval)
 		in.overslept = -due.Left()
+		h.pulse.beat(h.Runtime.Elapsed())
 		h.measure(&in)
 		h.uplink.EndPeriod(h.Runtime.Elapsed())
 		health := e.examine(in)

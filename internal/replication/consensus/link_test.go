@@ -43,7 +43,8 @@ func TestAPeerThatIsShortOfTimeShowsNoQueue(t *testing.T) {
 
 func TestALittleTimeWillDoForALeaderThatStaysShort(t *testing.T) {
 	in, little := leadSituation{leads: 2}, bid{spare: 12, leads: 2}
-	if little.relieves(in, 70*ms, shortTicks-1) || !little.relieves(in, 70*ms, shortTicks) {
+	if little.relieves(in, 70*ms, relief{shortFor: shortTicks - 1, dueFor: reliefTicks}) ||
+		!little.relieves(in, 70*ms, relief{shortFor: shortTicks, dueFor: reliefTicks}) {
 		t.Error("the length of the shortage makes no difference")
 	}
 }

@@ -30,6 +30,7 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 		case r.node.Propose(data) == nil: // it fails while leadership is being handed over
 			r.acks.Add(acks.Proposal{Index: r.log.last() + 1, Term: r.hard.Term, Size: size, Done: done})
 			err = nil
+			r.placer.proposed += uint64(size)
 			r.rounds.askWanted(r.ticks, r.sharing())
 		}
 	})

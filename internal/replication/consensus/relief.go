@@ -20,6 +20,8 @@ const (
 	shortSpare, easySpare spare = 10, 30
 	// An heir must not be left short. It needs ampleSpare if it would lead more groups than the leader did, unless the need is great.
 	ampleSpare spare = 20
+	// Senders wait for a crippled leader, which leaves its peers idleSpare. A surge that only looks like that leaves them less.
+	idleSpare spare = 45
 )
 
 func spareOf(share float64) spare { return spare(100 * min(max(share, 0), 1)) }
@@ -103,15 +105,15 @@ type bid struct {
 
 // relieves reports whether a member would help a leader whose callers wait for some time.
 // Once it has been short for shortTicks, senders may be falling behind where it cannot see them.
-func (b bid) relieves(in leadSituation, waited time.Duration, shortFor int) bool {
+func (b bid) relieves(in leadSituation, waited time.Duration, need relief) bool {
 	if waited > stallAfter && in.spare.short() && b.lastResort && !b.wary {
 		return true // The leader is far from keeping up, as on a host that has lost most of its time.
 	}
-	if b.leads >= in.leads && in.spare.short() && shortFor < effectTicks && !b.spare.atEase() && !in.choked {
+	if b.leads >= in.leads && !in.choked && need.dueFor <= effectTicks {
 		return false // A surge may be filling all nodes, and the member's spare time has yet to show that.
 	}
 	evens, needed := b.leads+1 < in.leads, shortSpare
-	if b.leads >= in.leads && waited <= urgentDelay && shortFor < shortTicks {
+	if b.leads >= in.leads && waited <= urgentDelay && need.shortFor < shortTicks {
 		needed = ampleSpare
 	}
 	if b.leads > in.leads && !in.spare.short() && !in.choked {
@@ -130,12 +132,15 @@ type pointRate struct {
 	perTick float64
 }
 
-func (p *pointRate) note(tally uint64) {
+// note returns the points since the last tick.
+func (p *pointRate) note(tally uint64) (points uint64) {
 	const memory = 20 // ticks
 	if p.tally != 0 && tally >= p.tally {
-		p.perTick += (float64(tally-p.tally) - p.perTick) / memory
+		points = tally - p.tally
+		p.perTick += (float64(points) - p.perTick) / memory
 	}
 	p.tally = tally
+	return points
 }
 
 // load returns the replica's part in its node's work, in no unit. A group that is only read has some too.

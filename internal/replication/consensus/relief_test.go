@@ -123,19 +123,49 @@ func TestAFollowerGrowsPatientWhileTermsFollowEachOtherClosely(t *testing.T) {
 }
 
 func TestTheOnsetOfASurgeMakesTheLeadsNoLessEven(t *testing.T) {
-	in := leadSituation{leads: 2, spare: 8}
 	for _, c := range []struct {
-		bid      bid
-		shortFor int
-		want     bool
+		own    spare
+		bid    bid
+		dueFor int
+		want   bool
 	}{
-		{bid{spare: 24, leads: 2}, effectTicks - 1, false},
-		{bid{spare: 24, leads: 2}, effectTicks, true},
-		{bid{spare: 24, leads: 1}, 1, true},
-		{bid{spare: easySpare, leads: 2}, 1, true},
+		{8, bid{spare: 24, leads: 2}, effectTicks, false},
+		{8, bid{spare: 24, leads: 2}, effectTicks + 1, true},
+		{8, bid{spare: 24, leads: 1}, 1, true},
+		{2, bid{spare: easySpare, leads: 2}, 1, false},
+		{11, bid{spare: 24, leads: 2}, 1, false},
 	} {
-		if got := c.bid.relieves(in, 370*ms, c.shortFor); got != c.want {
+		if got := c.bid.relieves(leadSituation{leads: 2, spare: c.own}, 370*ms, relief{dueFor: c.dueFor}); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestOnlyANodeThatHasLostTimeIsCrippled(t *testing.T) {
+	for name, c := range map[string]struct {
+		proposed, stored uint64 // in hundredths of the usual
+		spare            spare
+		want             bool
+	}{
+		"a stolen core":             {90, 40, 0, true},
+		"an overload":               {130, 130, 0, false},
+		"the onset of one":          {200, 40, 0, false},
+		"a node that is just full":  {100, 100, 0, false},
+		"a wait for the other node": {90, 40, 50, false},
+	} {
+		var o output
+		var e examiner
+		for tick := range 200 {
+			if tick < 100 {
+				o.proposed.note(100, 20*ms)
+				o.stored.note(100, 20*ms)
+				continue
+			}
+			o.proposed.note(c.proposed, 400*ms)
+			o.stored.note(c.stored, 400*ms)
+			if got := e.examine(symptoms{spare: c.spare, leads: leadHealth{output: o}}).crippled; tick >= 102 && got != c.want {
+				t.Fatalf("%s: in tick %d, crippled is %v", name, tick, got)
+			}
 		}
 	}
 }

@@ -206,6 +206,7 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		lead.replays = (r.leading || r.leader == 0 && prefers(group, r.ID)) && r.rester.duty == replaying && r.machine != nil && r.committed > r.applied
 		if r.Group != cluster.ControlGroup {
 			r.placer.countPoints()
+			lead.behind, lead.output = r.catchesUp(), r.placer.output
 			lead.load, lead.working = r.placer.rate.load(r.leading), flag(r.leading && r.hasWork())
 		}
 		if r.placer.onProbation(r.ticks) {
@@ -241,7 +242,10 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {
 			r.applier.credit(a.tally)
 		}
-		stand := r.weigh(m, a, age)
+		stand := r.weigh(m, a, min(age, r.host.pulse.ranFor(r.host.Runtime.Elapsed())))
+		if r.keepsElectionClear(m) {
+			return
+		}
 		r.election.hear(m, r.hard.Term)
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())

@@ -164,10 +164,9 @@ func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool)
 		full := a.spare.short() && r.health.spare.short()
 		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated && !full || choked, full)
 	}
-	// Entries that trickle in from a choked leader can make this log the longer one between a pre-vote and its vote.
-	// They can also restore this replica's confidence. But a candidate that has had its pre-votes deposes that leader anyway, so it gets an answer.
-	// One that the leader has asked to stand says so in its context, and the library answers it.
-	backed := m.GetType() == pb.MsgVote && len(m.Context) == 0 && m.GetTerm() > r.hard.Term && r.isVoter(m.GetFrom()) && !r.leading
+	// A choked leader's message can restore this replica's confidence between a pre-vote and its vote. But a candidate deposes that leader
+	// anyway, so it gets an answer. Its log may be the shorter one, even if the leader has asked it to stand.
+	backed := m.GetType() == pb.MsgVote && m.GetTerm() > r.hard.Term && r.isVoter(m.GetFrom()) && !r.leading
 	doubts := (m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote) && r.succession.confidence(r.hard.Term, r.ticks) >= doubting
 	if !backed && !doubts {
 		return false

@@ -201,13 +201,19 @@ func (p *Planner) reportFitness(name string, s *nodeState) {
 	}
 }
 
-// deposedStores returns the stores that are up, and have left a group of theirs to another member.
+// deposedStores returns the stores that are up, and have left a group of theirs to another member. One that is catching up in any
+// group takes no lead meanwhile, and does not count unless it is pressed.
 func (p *Planner) deposedStores(view *cluster.View) map[string]bool {
-	deposed := map[string]bool{}
+	deposed, behind := map[string]bool{}, map[string]bool{}
+	for _, g := range dataGroups(view) {
+		for _, m := range g.Members {
+			behind[m.Node] = behind[m.Node] || !p.groups[g.ID].copies[m.Node].caughtUp
+		}
+	}
 	for _, g := range dataGroups(view) {
 		state, named := p.groups[g.ID], view.Node(g.Leader)
 		ledByOther := state.leader != g.Leader && p.now-state.led < leaderSilence
-		returning := !state.copies[g.Leader].caughtUp && !peek(p.nodes, g.Leader).pressed.on
+		returning := behind[g.Leader] && !peek(p.nodes, g.Leader).pressed.on
 		if ledByOther && named != nil && named.Serves() && !returning {
 			deposed[g.Leader] = true
 		}

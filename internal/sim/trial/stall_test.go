@@ -26,8 +26,6 @@ func (b *busySite) stallMostStores() phase {
 func TestWritesRecoverFromAStallOfMostStores(t *testing.T) {
 	breadth.FullOnly(t, "69 nodes take half a minute")
 	t.Parallel()
-	var last phase
-	var tail time.Duration
 	err := sim.Run(*firstSeed, func(w *sim.World) {
 		b := newBusySite(w, busyPlan{
 			stores: 6, routers: 60, senders: 3000, requests: 11, points: 500, scattered: true, packet: 107 * time.Microsecond, weight: 12, stolen: 0.3,
@@ -35,14 +33,12 @@ func TestWritesRecoverFromAStallOfMostStores(t *testing.T) {
 		b.pass("warming up", 4)
 		b.stallMostStores()
 		b.pass("catching up", 7)
-		last = b.pass("afterwards", 2)
-		b.Sleep(peakLongest)
-		tail = last.wait(0.99)
+		last := b.pass("afterwards", 2)
+		if b.Sleep(peakLongest); last.wait(0.99) > peakLongest {
+			t.Errorf("the writes are still late: %v", last)
+		}
 	})
 	if err != nil {
 		t.Fatal(err)
-	}
-	if tail > peakLongest {
-		t.Skipf("a known issue: %d of %d requests are refused, and the p99 is %v", last.refused(), len(last.requests()), tail)
 	}
 }
