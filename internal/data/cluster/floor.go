@@ -10,10 +10,10 @@ import (
 // FloorStep is how far a group's floor rises at a time.
 func (s *Settings) FloorStep() time.Duration { return s.LateWindow / 30 }
 
-// FeedLag is how long time stays hot past the hot retention, because the newest position of the change feed is that old. With a late
-// window of seconds it is 0 until the feed is first read, since demos and tests want to see time go cold promptly.
+// FeedLag is how long time stays hot past the hot retention, because the newest position of the change feed is that old. It is 0 for a
+// late window of seconds, which is for demos and tests that want to see time go cold promptly.
 func (s *Settings) FeedLag() time.Duration {
-	if s.LateWindow < time.Minute && !s.Followed {
+	if s.LateWindow < time.Minute {
 		return 0
 	}
 	return s.LateWindow + s.FloorStep() + s.Pulse()

@@ -110,8 +110,6 @@ type Sighting struct {
 	Claim string `json:",omitempty"`
 	// Dropped has names for Series.Dropping.
 	Dropped map[string]Names `json:",omitempty"`
-	// Followed sets that of the Settings.
-	Followed bool `json:",omitempty"`
 }
 
 // ClaimRequest offers the store on a disk a name for the first measurement, unless Name is empty. The reply is the name that it keeps.

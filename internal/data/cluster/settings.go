@@ -30,8 +30,6 @@ type Settings struct {
 	MeterTag      string        `json:"meter_tag"`
 	Autopilot     bool          `json:"autopilot"`
 	MinFront      int           `json:"min_front,omitempty"` // 0 stands for the default, which LeastFront gives
-	// Followed is set once the change feed has been read, if FeedLag depends on that.
-	Followed bool `json:"followed,omitempty"`
 	Series
 }
 

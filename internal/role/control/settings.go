@@ -13,7 +13,6 @@ import (
 func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequest) error {
 	err := l.obey(ticket, keepsake(req.To), func(d *draft) error {
 		allowed, req, settings := d.view.Settings, req, req.To
-		req.From.Followed, settings.Followed = allowed.Followed, allowed.Followed
 		if !req.ChoosesSeries && reflect.DeepEqual(req.From.Series, settings.Series) {
 			// The request leaves the series rules alone, so names that routers have reported
 			// since it was made must not make it conflict.
@@ -92,7 +91,7 @@ func (l *leader) learn(seen cluster.Sighting) (none, error) {
 	}
 	return none{}, l.amend(func(d *draft) error {
 		settings := d.view.Settings
-		settings.Series, settings.Followed = settings.Learn(seen), settings.Followed || seen.Followed
+		settings.Series = settings.Learn(seen)
 		if !reflect.DeepEqual(settings, d.view.Settings) {
 			d.revise()
 			d.Settings = &settings

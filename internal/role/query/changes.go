@@ -33,13 +33,6 @@ func (r *Reader) changes(ctx context.Context, q plan.Plan, of plan.Changes) (*An
 		return nil, rpc.Errorf(rpc.Conflict, "this is cluster %s, and a position in the feed of %.64q means nothing here; after a restore, "+
 			"leave out cluster and follow again from before the backup", view.Cluster, of.Cluster)
 	}
-	if view := r.agent.View(); view.Formed() && view.Settings.FeedLag() == 0 && view.Format >= 6 {
-		if a, ok := r.agent.(interface {
-			Learn(cluster.Sighting, time.Duration) error
-		}); ok {
-			_ = a.Learn(cluster.Sighting{Followed: true}, time.Second)
-		}
-	}
 	a, err := r.open(ctx, q, program{op: opChanges})
 	if err == nil {
 		a.setRows(a.withSharedBuckets(withPosted(a.rows)))
