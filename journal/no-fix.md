@@ -103,7 +103,7 @@ In each of the others, two histories leave every survivor in the same state, and
 Nothing that answers names the new bucket. Only refusing all orders until the former bucket answers would part them, and a move is the cure for one that never will. `TestANodeThatReturnsShowsTheOrdersInABucketThatARecoveryNeverHeardOf` pins the silence, and the doubt once a node returns.
 
 **A member and its cold witness go back together.** In one history a member is cut off, the other two record that and take a write, and then one of those and the bucket go back while the other stays away. In the other, the two lose power at the instant of the cut.
-The member that ran on heard nothing in both, and S3 has no starts to tell of. Doubting every proof that rests on the bucket would flag all reads after any restart beside a dead node of three, which is an ordinary fault. `TestAMemberAndAColdWitnessThatGoBackTogetherLackAWriteOnlyUntilTheThirdReturns` pins it.
+The member that ran on heard nothing in both, and S3 has no starts to tell of. Doubting every proof that rests on the bucket would flag all reads after any restart beside a dead node of three, which is an ordinary fault. [That price has since been paid](bugs/a-member-and-its-cold-witness-go-back-together.md).
 
 **A suspended side.** If all clocks of a majority, its control and a router stop together, the instant of their waking is the instant after their last heartbeat. Only a request to the bucket for every read could tell, and a cluster whose bucket is away must still answer.
 It finds out as soon as it misses the other side. `TestASideThatWasSuspendedThroughARecoveryStopsWithinSeconds` pins that. A store that runs between two of control's calls likewise leaves no trace outside its own disk, which is salvaged when it returns.
@@ -134,3 +134,18 @@ Five cases were expected to stay, and the table has 26 rows. Each was read again
 
 One row holds an open bug: the 503s after clocks that were ahead are mended. The README lists it, with a script.
 Three rows could be closed at a price that was judged too high, so they are trades and not proofs: two disks that go back (a second sync), two holes (a lookup before logging), and a member that is `benched` (its stalls would hold up all writes).
+
+## The rows that were said to have a fix left, at format 6
+
+| Row | Outcome |
+|---|---|
+| A member and its cold witness | [Declared](bugs/a-member-and-its-cold-witness-go-back-together.md), so the row is gone |
+| An observer's mark that a restart loses | [Fixed](bugs/a-new-boot-hides-an-old-disk-from-its-observer.md) |
+| Labels whose manifests are lost while an older one survives | Control's record already shows that: `TestLabelsThatOnlyControlRemembersAreRefused` |
+| A recovery from before a move | Built: orders were put in doubt whenever `recover` could not read the bucket, even with no node missing. Its test, with all disks put back and most of control's emptied, passed without it, since such a recovery has that doubt already. What is left is old disks that start as after a power cut, with no recovery, so it was dropped |
+| A copy or a drill at the home's addresses | Not built. It has the cluster's disks, key and addresses, so whatever it is asked, the cluster would be asked after each rollback. Pruning that spared other histories would keep a rolled-back cluster's backups, and their erased values, for good |
+| A backup by older nodes | Not built. All who took part run the old program, and a declared loss for each of its backups would be false nearly always |
+| Control is lost with no cold store | Not built. Reads are `unverified`, so nothing is silent |
+
+**A repeated import calls its cold rows conflicts** if they had filled the gaps between live readings. The bucket then has one summary of both, and no summary can show that it holds given values: swap a live value with an imported one, and the count, the extremes, the sum and the timestamps stay the same.
+Accepting such rows would acknowledge some that were never stored. A receipt could show it: the record of edits has a digest of the rows, and could add that none was refused. That holds only while no delete, replace, loss or restore has come since, and a mistake there would be a silent loss in place of a refusal that says "may have some of these points already". It was not built.

@@ -65,10 +65,15 @@ func (p *prover) run() {
 			continue
 		}
 		timeout := insync.Timeout(failures / attemptsPerTimeout)
-		if failures < hastyAttempts && len(own.Members.Witnesses()) > 0 {
+		hasty := failures < hastyAttempts && len(own.Members.Witnesses()) > 0
+		if hasty {
 			timeout = tickInterval
 		}
 		proof, silent, found := r.caller().Prove(own, timeout, proven)
+		// The cold store gives only shaky proofs. One costs an election, so a peer that is merely busy gets its full time first.
+		if hasty && p.isShaky(proof) && slices.ContainsFunc(own.Members.Witnesses(), cluster.IsColdWitness) {
+			found = false
+		}
 		if failures++; found {
 			failures = 0
 		}
@@ -87,8 +92,13 @@ const attemptsPerTimeout = 4
 // An attempt turns to the witnesses only once a silent peer has timed out, so the first hastyAttempts wait for just a tick.
 const hastyAttempts = 2
 
+// isShaky reports whether a proof is, in a group that keeps doubts.
+func (p *prover) isShaky(proof insync.Proof) bool {
+	return proof.Shaky && p.r.Group != cluster.ControlGroup && p.r.host.view.Load().Format >= cluster.FormatDoubts
+}
+
 func (p *prover) accept(proof insync.Proof) {
-	shaky := proof.Shaky && p.r.Group != cluster.ControlGroup && p.r.host.view.Load().Format >= cluster.FormatDoubts
+	shaky := p.isShaky(proof)
 	if !p.proven {
 		if proof.Shaky = shaky; shaky {
 			proof.Term++ // A leader that was paused may have been replaced meanwhile, so the replica backs only a new one.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
@@ -29,8 +30,8 @@ func (p Position) Before(other Position) bool {
 type Proof struct {
 	Term uint64
 	Log  Position
-	// Shaky says that it rests on witnesses which have restarted too. If their disks went back with the replica's, the peer that they
-	// name may have been out of sync since. Only a voter that is away can then tell.
+	// Shaky says that it rests on witnesses which may have restarted too. If their disks went back with the replica's, the peer that
+	// they name may have been out of sync since. Only a voter that is away can then tell.
 	Shaky bool
 }
 
@@ -258,10 +259,10 @@ func (c Caller) proveByWitnesses(first inquiry, timeout time.Duration) (best Pro
 	return best, found
 }
 
-// upToDate returns the states that cannot be from an old disk.
+// upToDate returns the states that cannot be from an old disk. The cold store does not tell of its starts, so its state always can.
 func upToDate(kept map[string]witness.State) map[string]witness.State {
 	kept = maps.Clone(kept)
-	maps.DeleteFunc(kept, func(_ string, state witness.State) bool { return state.Restart != 0 })
+	maps.DeleteFunc(kept, func(name string, state witness.State) bool { return state.Restart != 0 || cluster.IsColdWitness(name) })
 	return kept
 }
 

@@ -14,6 +14,9 @@ var doubtBugs = []bug{
 	{"trust witnesses that have restarted", ranOnOutOfSync, []edit{
 		{"replication/insync/proof.go", "!covers(upToDate(kept), newest.Members)", "false"},
 	}},
+	{"trust the cold store not to have gone back", directed(trialFolder, "TestAMemberAndAColdWitnessThatGoBackTogetherHaveADoubtUntilTheThirdReturns"), []edit{
+		{"replication/insync/proof.go", "|| cluster.IsColdWitness(name)", "|| cluster.IsColdWitness(name[:0])"},
+	}},
 	{"back a paused leader on a shaky proof", ranOnOutOfSync, []edit{
 		{"replication/consensus/proof.go", "proof.Term++", "_ = proof"},
 	}},

@@ -76,7 +76,7 @@ func readAfterRunningOn(test *testing.T, paused bool) (silent int) {
 }
 
 // The cold store has no starts to tell of. So what is left is just as if two nodes had lost power when the third was cut off.
-func TestAMemberAndAColdWitnessThatGoBackTogetherLackAWriteOnlyUntilTheThirdReturns(test *testing.T) {
+func TestAMemberAndAColdWitnessThatGoBackTogetherHaveADoubtUntilTheThirdReturns(test *testing.T) {
 	play(test, nodes(3, cluster.Control, cluster.Store, cluster.Router), func(t *trial) {
 		old, running, away := t.hosts[0], t.hosts[1], t.hosts[2]
 		t.requireNoRefusal(2 * calmStart)
@@ -93,13 +93,13 @@ func TestAMemberAndAColdWitnessThatGoBackTogetherLackAWriteOnlyUntilTheThirdRetu
 		mend()
 		old.keptDown--
 		t.Sleep(15 * time.Second)
-		if values, declared := t.readKept(running, at, loadField); values != 0 || declared || t.readsAreFlagged(running, at) {
-			test.Error("the cluster can tell after all, so the promises should say so")
+		if values, declared := t.readKept(running, at, loadField); values != 0 || declared || !t.readsAreFlagged(running, at) {
+			test.Errorf("a read has %d values and a loss (%v), where it should have only a doubt", values, declared)
 		}
 		away.keptDown--
 		t.Sleep(time.Minute)
-		if values, _ := t.readKept(running, at, loadField); values != 1 {
-			test.Error("the third store has not brought the write back")
+		if values, _ := t.readKept(running, at, loadField); values != 1 || t.readsAreFlagged(running, at) {
+			test.Error("the third store has not brought the write back, and ended the doubt")
 		}
 	})
 }
