@@ -14,7 +14,7 @@ Two tests require it to be cold sooner, and at least ten more failed, which seem
 **Second fix.** With a late window of a minute or more, the lag has no such bounds, and the metric of tiering lag leaves it out. Lifting them for shorter windows was tried again: the script held, but at least
 seven tests failed, among them fault tests that time their faults by it. So the bug remains there: `test/known/feed-consumer-away-under-the-hot-retention-gets-410.py` is expected to fail.
 
-**Third attempt.** The lag began with a cluster's first answer of the feed, which told control (commit `HASH`, removed by the next). The script held, and the simulator's tests passed at their plain size.
+**Third attempt.** The lag began with a cluster's first answer of the feed, which told control (commit `cc53afcf`, removed by the next). The script held, and the simulator's tests passed at their plain size.
 But the fault tests follow the feed too, so their time went cold a late window later. On the same 34 seeds, imports stored 177 lines in pieces with cold points, against 400. The fault run's data would stay hot for 21 s and not 12, though it times the end of its damage by the hot retention.
 Making up for that means changing those tests' timing. The bug needs a late window of under a minute with a hot retention of under 9 minutes, or a cold one of under 34, and gives a refusal and no wrong answer.
 
