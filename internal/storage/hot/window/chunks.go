@@ -1,6 +1,7 @@
 package window
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -22,17 +23,28 @@ type recalledChunks struct {
 	// pages has, by meter number, the address of a word with the length of the rows, which follow it.
 	pages []*[pageMeters]uint32
 	words region.Arena
-	used  bool // since the last Freeze
+	// granted is the bytes that it has of the caches. They are taken in lumps, and the words have yet to fill the last.
+	granted int64
+	used    bool // since the last Freeze
+	sweep   sweep
 }
 
 // rowsOf returns nil if no rows of the meter are recalled. The block has no other between the first and the last.
 func (c *recalledChunks) rowsOf(meter uint32) []uint64 {
-	page := int(meter / pageMeters)
-	if c == nil || page >= len(c.pages) || c.pages[page] == nil || c.pages[page][meter%pageMeters] == 0 {
+	address := c.addressOf(meter)
+	if address == 0 {
 		return nil
 	}
-	words := c.words.From(c.pages[page][meter%pageMeters])
+	words := c.words.From(address)
 	return words[1:][:words[0]]
+}
+
+func (c *recalledChunks) addressOf(meter uint32) uint32 {
+	page := int(meter / pageMeters)
+	if c == nil || page >= len(c.pages) || c.pages[page] == nil {
+		return 0
+	}
+	return c.pages[page][meter%pageMeters]
 }
 
 // look looks for a point that lies in the block's time.
@@ -48,26 +60,57 @@ func (c *recalledChunks) look(p *run.Probe) {
 	}
 }
 
-// keep recalls a piece of a meter, unless it has that already, or its rows do not suit the frame.
+// touch brings the rows of some probes' meters into the processor's cache, with loads that do not wait for each other.
+func (c *recalledChunks) touch(probes []*run.Probe) {
+	var sum uint64
+	for _, p := range probes {
+		if address := c.addressOf(p.Number); address != 0 {
+			words := c.words.From(address)
+			sum += words[0] + words[min(lineWords, len(words)-1)]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// keep recalls a piece of a meter, unless it has that already.
 func (c *recalledChunks) keep(meter uint32, piece *point.Series, packer *word.Packer, memory run.Memory) {
 	c.used = true
-	if rows := c.rowsOf(meter); rows != nil && c.frame.Time(rows[0]) == piece.Times[0] {
+	rows := c.rowsOf(meter)
+	if rows != nil && c.frame.Time(rows[0]) == piece.Times[0] {
 		return
 	}
+	if address := c.store(piece, packer, memory); address != 0 {
+		if c.assign(meter, address); rows == nil {
+			c.sweep.lookUps++
+		}
+	}
+}
+
+// store returns the address of a piece's rows, or 0 if they do not suit the frame or there is no memory for them.
+func (c *recalledChunks) store(piece *point.Series, packer *word.Packer, memory run.Memory) (address uint32) {
+	const mostLump = 32 << 10
 	size := 1 + len(piece.Times)*c.frame.Words
-	if size > maxChunkWords || !memory.Take(8*int64(size)) {
-		return
+	if size > maxChunkWords {
+		return 0
+	}
+	if int64(c.words.Bytes()+8*size) > c.granted {
+		lump := max(8*int64(size), min(c.granted/8, mostLump))
+		if !memory.Take(lump) {
+			return 0
+		}
+		c.granted += lump
 	}
 	if !packer.Series(c.frame, piece) {
-		memory.Give(8 * int64(size))
-		return
+		return 0
 	}
 	words, address, err := c.words.Take(size)
-	if err != nil {
-		memory.Give(8 * int64(size))
-		return
+	if err == nil {
+		words[0] = uint64(copy(words[1:], packer.Rows))
 	}
-	words[0] = uint64(copy(words[1:], packer.Rows))
+	return address
+}
+
+func (c *recalledChunks) assign(meter, address uint32) {
 	page := int(meter / pageMeters)
 	if c.pages = append(c.pages, make([]*[pageMeters]uint32, max(page+1-len(c.pages), 0))...); c.pages[page] == nil {
 		c.pages[page] = new([pageMeters]uint32)
@@ -101,7 +144,7 @@ func (s *searcher) dropChunks(dropped func(*recalledChunks) bool) {
 		if !dropped(c) {
 			return false
 		}
-		s.recall.Memory.Give(int64(c.words.Bytes()))
+		s.recall.Memory.Give(c.granted)
 		c.words.Free()
 		return true
 	})

@@ -50,6 +50,7 @@ func (s *searcher) probe(c *contents, probes []*run.Probe, overlapBelow int64) {
 	}
 	for _, b := range c.blocks {
 		chunks := s.chunksOf(b)
+		chunks.touch(probes)
 		for _, p := range probes {
 			if p.IsOpen() && b.overlaps(p.From, p.To) {
 				chunks.look(p)

@@ -154,6 +154,7 @@ func (a *applier) applySought() (unread error) {
 			return err
 		}
 	}
+	a.searcher.sweepBlocks(a.yield)
 	return unread
 }
 
