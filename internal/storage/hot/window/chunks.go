@@ -26,7 +26,6 @@ type recalledChunks struct {
 	// granted is the bytes that it has of the caches. They are taken in lumps, and the words have yet to fill the last.
 	granted int64
 	used    bool // since the last Freeze
-	sweep   sweep
 }
 
 // rowsOf returns nil if no rows of the meter are recalled. The block has no other between the first and the last.
@@ -72,50 +71,40 @@ func (c *recalledChunks) touch(probes []*run.Probe) {
 	runtime.KeepAlive(sum)
 }
 
-// keep recalls a piece of a meter, unless it has that already.
+// keep recalls a piece of a meter, unless it has that already, or its rows do not suit the frame.
 func (c *recalledChunks) keep(meter uint32, piece *point.Series, packer *word.Packer, memory run.Memory) {
 	c.used = true
-	rows := c.rowsOf(meter)
-	if rows != nil && c.frame.Time(rows[0]) == piece.Times[0] {
+	if rows := c.rowsOf(meter); rows != nil && c.frame.Time(rows[0]) == piece.Times[0] {
 		return
 	}
-	if address := c.store(piece, packer, memory); address != 0 {
-		if c.assign(meter, address); rows == nil {
-			c.sweep.lookUps++
-		}
-	}
-}
-
-// store returns the address of a piece's rows, or 0 if they do not suit the frame or there is no memory for them.
-func (c *recalledChunks) store(piece *point.Series, packer *word.Packer, memory run.Memory) (address uint32) {
-	const mostLump = 32 << 10
 	size := 1 + len(piece.Times)*c.frame.Words
-	if size > maxChunkWords {
-		return 0
-	}
-	if int64(c.words.Bytes()+8*size) > c.granted {
-		lump := max(8*int64(size), min(c.granted/8, mostLump))
-		if !memory.Take(lump) {
-			return 0
-		}
-		c.granted += lump
-	}
-	if !packer.Series(c.frame, piece) {
-		return 0
+	if size > maxChunkWords || !c.hasRoom(size, memory) || !packer.Series(c.frame, piece) {
+		return
 	}
 	words, address, err := c.words.Take(size)
-	if err == nil {
-		words[0] = uint64(copy(words[1:], packer.Rows))
+	if err != nil {
+		return
 	}
-	return address
-}
-
-func (c *recalledChunks) assign(meter, address uint32) {
+	words[0] = uint64(copy(words[1:], packer.Rows))
 	page := int(meter / pageMeters)
 	if c.pages = append(c.pages, make([]*[pageMeters]uint32, max(page+1-len(c.pages), 0))...); c.pages[page] == nil {
 		c.pages[page] = new([pageMeters]uint32)
 	}
 	c.pages[page][meter%pageMeters] = address
+}
+
+// hasRoom reports whether so many more words have been granted, and takes another lump if need be.
+func (c *recalledChunks) hasRoom(words int, memory run.Memory) bool {
+	const mostLump = 32 << 10
+	if int64(c.words.Bytes()+8*words) <= c.granted {
+		return true
+	}
+	lump := max(8*int64(words), min(c.granted/8, mostLump))
+	taken := memory.Take(lump)
+	if taken {
+		c.granted += lump
+	}
+	return taken
 }
 
 // chunksOf returns nil for a block that has had no look-up.

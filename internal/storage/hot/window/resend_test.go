@@ -176,34 +176,3 @@ func TestAResendReadsEachMeterOnceFromAnEarlyBlock(t *testing.T) {
 	flushAlone(r.window)
 	r.require(point.Repeat, between(reports(4, 1000, 2000)))
 }
-
-func TestAResendOfManyMetersSweepsAnEarlyBlock(t *testing.T) {
-	for name, c := range map[string]struct {
-		lookUps int
-		memory  int64
-		swept   bool
-	}{"many": {1000, 16 << 20, true}, "few": {100, 16 << 20, false}, "little memory": {1000, 1 << 20, false}} {
-		const meters = 6000
-		r := newRig(t, 15*time.Minute)
-		r.cacheUpTo(c.memory)
-		r.reopen()
-		for interval := range 20 {
-			r.require(point.Stored, reports(interval, 0, meters))
-		}
-		r.sealEarly(testStart + 21*15e9)
-		r.require(point.Repeat, reports(3, 0, c.lookUps))
-		changed := reports(19, 3000, meters)
-		for i := range changed {
-			changed[i].values[2] = point.Zero
-		}
-		reads := r.require(point.Conflict, changed) + r.require(point.Repeat, reports(7, 0, meters)) + r.require(point.Stored, between(reports(4, 0, meters)))
-		if (reads == 0) != c.swept {
-			t.Errorf("%s: the other meters took %d reads", name, reads)
-		}
-		flushAlone(r.window)
-		flushAlone(r.window)
-		if used := r.cfg.Shared.recalled.Used(); used > 0 {
-			t.Errorf("%s: %d bytes are still held after a period without look-ups", name, used)
-		}
-	}
-}

@@ -154,7 +154,6 @@ func (a *applier) applySought() (unread error) {
 			return err
 		}
 	}
-	a.searcher.sweepBlocks(a.yield)
 	return unread
 }
 
