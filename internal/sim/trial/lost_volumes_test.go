@@ -39,7 +39,15 @@ func (f *folding) moveUntil(done func(*timeline.Timeline) bool) {
 
 // fold makes schemes until there are some volumes, and returns those.
 func (f *folding) fold(volumes timeline.Version) (folded timeline.Volume) {
-	f.moveUntil(func(line *timeline.Timeline) bool { return line.Past().Version >= volumes*timeline.FoldStep })
+	// The view keeps so many, and any others until they are older than the hot retention.
+	const kept = 1024
+	f.moveUntil(func(line *timeline.Timeline) bool { return line.Version() >= kept+volumes*timeline.FoldStep })
+	f.await("folding", time.Minute, func() error {
+		if past := f.routersView().Timeline.Past().Version; past < volumes*timeline.FoldStep {
+			return fmt.Errorf("%d schemes are folded", past)
+		}
+		return nil
+	})
 	f.Sleep(5 * time.Second)
 	folded, err := f.folded()
 	if err != nil || len(folded.Schemes) != int(volumes)*timeline.FoldStep {
