@@ -149,7 +149,7 @@ func (c *recorder) situation() insync.Situation {
 		last.Witnesses, last.WitnessList = c.coming.Nodes, c.coming.ID
 		members = append(members, last)
 	}
-	return insync.Situation{Members: members, Last: c.r.log.last(), Absent: c.absent, Slow: c.slow}
+	return insync.Situation{Members: members, Last: c.r.log.last(), Absent: c.absent}
 }
 
 // prepare returns a list of some witnesses once a leader may propose it, and until then the zero list. The new witnesses are first
@@ -306,13 +306,4 @@ func (c *recorder) awaits() []uint64 {
 		return slices.Clone(c.silent)
 	}
 	return nil
-}
-
-// slow reports whether a member lacks time, and reads its messages far later than a majority does.
-func (c *recorder) slow(id uint64) bool {
-	p := &c.r.peers
-	if id == c.r.ID || !p.said(id).spare.short() || p.heldUpFor(id) <= noticedDelay {
-		return false
-	}
-	return c.r.conf().Majority(func(o uint64) bool { return o == c.r.ID || p.logs(o) && delayRatio*p.heldUpFor(o) < p.heldUpFor(id) })
 }

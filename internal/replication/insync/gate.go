@@ -46,7 +46,6 @@ type member struct {
 	passed uint64 // what Raft has been told
 
 	penalty     int    // see latePenalty
-	slow        bool   // at the last tick
 	late        bool   // at the last tick
 	absentFor   int    // ticks
 	warnedUntil uint64 // the tick until which falling late is a repeat
@@ -122,8 +121,6 @@ type Situation struct {
 	Last    uint64 // the end of the leader's log
 	// Absent reports whether a member is known to take no entries, so that there is no point in waiting until it is late.
 	Absent func(id uint64) bool
-	// Slow, if set, reports whether a member counts as late however little it lags.
-	Slow func(id uint64) bool
 }
 
 // WaitsFor reports whether the gate waits for a member that meets a condition.

@@ -81,8 +81,7 @@ func (g *Gate) Tick(in Situation) {
 			m.penalty, m.absentFor = max(m.penalty, absentPenalty), m.absentFor+1
 			continue
 		}
-		m.slow = in.Slow != nil && in.Slow(id)
-		late := m.logged < g.due() || m.slow
+		late := m.logged < g.due()
 		if !late {
 			m.penalty = max(m.penalty-1, 0)
 		} else {
@@ -133,7 +132,7 @@ func (g *Gate) wanted(in Situation) []uint64 {
 		case in.Absent(id):
 			return m.logged >= latest && m.absentFor < goneTicks
 		default:
-			return m.logged >= latest || m.logged >= g.due() && !m.slow
+			return m.logged >= min(latest, g.due())
 		}
 	})
 	rest := those(conf.Voting(), func(id uint64) bool { return !slices.Contains(wanted, id) })
