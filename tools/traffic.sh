@@ -18,7 +18,7 @@ brief="--interval 1500ms --meters 1000000 --late-window 30s --scattered"
 collectors="--meters 12000000 --duration 90s --heat-at 30s --heat-for 60s --stores 16 --routers 6 --cpu-each --queries 150"
 # This row is for stores on 12 CPUs, and routers on the six of ROUTERS. The whole fleet triples for 15 s.
 uneven="--meters 40000000 --scattered --stores 12 --routers 60 --router-cpus ${ROUTERS:-12-17} --uneven-routers --pooled=false --connections 6000
-  --queries 500 --duration 120s --warmup 15s --heat-share 1 --heat-at 45s --heat-for 15s"
+  --aligned-share 0.2 --queries 500 --duration 120s --warmup 15s --heat-share 1 --heat-at 45s --heat-for 15s"
 # These rows are for servers on ten CPUs. They are 30 M meters at five times the speed, so that stores seal while one dies and returns.
 collapse="--batch 5000 --meters 6000000 --interval 3s --late-window 3m --max-delay 2m --partitions 570 --queries 400 --connections 528
   --stores 6 --routers 3 --cpu-each --duration 7m --warmup 10s --heat-at 3m30s --heat-for 3m30s --kill-at 4m15s --kill-for 14s"

@@ -48,6 +48,7 @@ func addTrafficFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.DurationVar(&c.HeatAt, "heat-at", 0, "when the heatwave starts (default a third of the duration)")
 	set.DurationVar(&c.HeatFor, "heat-for", 0, "how long the heatwave lasts; 0s for none (default a third of the duration)")
 	set.DurationVar(&c.SurgeAt, "surge-at", 0, "from then on the whole fleet reports three times as often")
+	set.Float64Var(&c.AlignedShare, "aligned-share", 0, "share of the collectors whose meters are all stamped on the same instants")
 	set.Float64Var(&c.LateShare, "late-share", c.LateShare, "share of the meters whose reports come late")
 	set.DurationVar(&c.MaxDelay, "max-delay", c.MaxDelay, "how late, but well inside the cluster's late window")
 	set.Float64Var(&c.ReplayShare, "replay-share", c.ReplayShare, "share of the batches that are sent twice")

@@ -44,6 +44,8 @@ type Config struct {
 	Jitter       time.Duration `json:"jitter_ns"`
 	LongDecimals bool          `json:"long_decimals"`
 
+	// AlignedShare of the collectors have meters that are all read on the same instants. Their batches still go in turn.
+	AlignedShare float64 `json:"aligned_share,omitempty"`
 	// LateShare of the meters deliver each report up to MaxDelay late.
 	LateShare float64       `json:"late_share"`
 	MaxDelay  time.Duration `json:"max_delay_ns"`
@@ -97,7 +99,7 @@ func (c Config) Check() error {
 		return errors.New("a backlog that is resent, or sent meter by meter, needs a length")
 	case 2*c.Jitter >= c.Interval/slotsPerInterval:
 		return fmt.Errorf("the jitter must be under %s, to keep a meter's reports in order", c.Interval/slotsPerInterval/2)
-	case min(c.LateShare, c.ReplayShare, c.HeatShare) < 0 || max(c.LateShare, c.ReplayShare, c.HeatShare) > 1:
+	case min(c.AlignedShare, c.LateShare, c.ReplayShare, c.HeatShare) < 0 || max(c.AlignedShare, c.LateShare, c.ReplayShare, c.HeatShare) > 1:
 		return errors.New("a share must be between 0 and 1")
 	case min(c.Jitter, c.MaxDelay, c.HeatAt, c.HeatFor, c.SurgeAt, c.Backlog, c.BacklogAt, c.BacklogDrain) < 0:
 		return errors.New("a time cannot be negative")

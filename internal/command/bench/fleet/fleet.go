@@ -52,6 +52,7 @@ type collector struct {
 	seed        uint64
 	heated      bool
 	backlogged  bool
+	aligned     bool
 }
 
 // squad is the meters of one collector that share their batches.
@@ -137,6 +138,7 @@ func (c Config) collectors() (all []*collector) {
 				first: first, seed: draw(c.Seed, saltCollector, int64(len(all))),
 				heated: region == heatRegion, backlogged: c.Backlog > 0 && len(all)%backlogEvery == 0,
 			}
+			next.aligned = fraction(draw(next.seed, saltAligned, 0)) < c.AlignedShare
 			feeder := len(all)
 			if c.BatchPoints == 0 {
 				next.batch = leastFlush + int(below(next.seed, 2*(meanFlush-leastFlush)+1))

@@ -23,6 +23,7 @@ func build(t testing.TB, change func(*Config)) *Fleet {
 var shapes = map[string]func(*Config){
 	"heatwave":  func(c *Config) { c.HeatAt, c.HeatFor, c.SurgeAt = 20*time.Second, 30*time.Second, 80*time.Second },
 	"scattered": func(c *Config) { c.Scattered, c.IDBytes, c.Jitter, c.Shuffle = true, 96, 400*time.Millisecond, true },
+	"aligned":   func(c *Config) { c.AlignedShare, c.BatchPoints = 0.5, 0 },
 	"short ids": func(c *Config) { c.IDBytes, c.IDPrefix, c.BatchPoints, c.LongDecimals = 10, "x/", 1, true },
 	"collectors": func(c *Config) {
 		c.Meters, c.BatchPoints, c.HeatAt, c.HeatFor = 20_000, 0, 20*time.Second, 30*time.Second

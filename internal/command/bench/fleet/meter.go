@@ -37,6 +37,9 @@ func (f *Fleet) meter(s *squad, number int) Meter {
 	m := Meter{fleet: f, squad: s, number: number, seed: draw(f.config.Seed, saltMeter, int64(number))}
 	// A collector gathers a batch over one slot.
 	m.phase = f.start + s.phase - int64(s.first+s.count-1-number)*f.slot/int64(s.count)
+	if s.aligned {
+		m.phase = f.start
+	}
 	m.busy = m.seed%busyEvery == 0
 	// A collector with a backlog has no other delays.
 	m.flaky = !m.busy && !s.backlogged && fraction(m.seed) < f.config.LateShare

@@ -16,6 +16,7 @@ const (
 	saltOrder
 	saltSample
 	saltValues
+	saltAligned
 )
 
 // draw is a random number that depends only on its arguments. It is SplitMix64's output function.
