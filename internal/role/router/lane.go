@@ -61,18 +61,7 @@ func (r *Router) newLane(send func([]byte, time.Duration, [][]byte) ([]byte, err
 // the step, so the lane allows for that. It needs the lock.
 func (l *lane) setCredit(granted int) {
 	waiting := int64(granted) * int64(min(l.step(), longStep)) / int64(batch.CreditSpan)
-	l.ramp.excused = l.ownDelay()
-	unread := int64(granted) * int64(l.ramp.excused) / int64(batch.CreditSpan)
-	l.credit.Store(int64(granted) + min(waiting, leastPressing) + unread)
-}
-
-// ownDelay returns how much of a call's time may be spent in routers that wait for a core. Holding points back would not shorten
-// that. It is none unless the leader says that it has time, since a full one may share those cores. It needs the lock.
-func (l *lane) ownDelay() time.Duration {
-	if l.load == 0 || float64(l.load) >= fullFrom*batch.FullLoad {
-		return 0
-	}
-	return l.router.lateness.delay()
+	l.credit.Store(int64(granted) + min(waiting, leastPressing))
 }
 
 // step returns the time from one of the lane's sendings to the next. It needs the lock.

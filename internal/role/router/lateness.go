@@ -19,8 +19,6 @@ const (
 	hurriedDelay = 3 * usualDelay
 	// A delay of over pausedAfter was a stop of the process, which says nothing of what follows.
 	pausedAfter = time.Second
-	// mostDelay bounds what a router adds to its credit's span, since all of that may reach a group at once.
-	mostDelay = 300 * time.Millisecond
 	// A write keeps leastLeft, in which idle groups would store it.
 	leastLeft = lastChance + 2*rpc.BeatLength
 )
@@ -38,11 +36,6 @@ func (l *lateness) note(gap time.Duration, hurried bool) {
 		worst = max(worst, hurriedDelay)
 	}
 	l.worst.Store(int64(worst))
-}
-
-// delay returns how long a call may wait for a core on its way out and back.
-func (l *lateness) delay() time.Duration {
-	return min(2*max(0, time.Duration(l.worst.Load())-usualDelay), mostDelay)
 }
 
 // margin returns by how much sooner than its deadline a write has to be given up now.

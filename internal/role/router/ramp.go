@@ -29,7 +29,6 @@ const (
 type ramp struct {
 	points    atomic.Int64
 	quickest  time.Duration // 0 at the foot
-	excused   time.Duration // of each call's time; see lane.ownDelay
 	usedAt    time.Duration
 	raisedAt  time.Duration // when it was last well above its floor
 	liveUntil time.Duration // until then, the lane has lately had live points
@@ -52,11 +51,11 @@ func (r *ramp) climb(c *call, credit int64, now time.Duration) {
 		r.quickest, r.raisedAt = took, now
 	}
 	r.quickest = min(r.quickest, took)
-	if r.slow++; took <= r.quickest+r.excused+rampSlack {
+	if r.slow++; took <= r.quickest+rampSlack {
 		r.slow = 0
 	}
 	points, floor := r.points.Load(), credit/floorShare
-	delaysLive := manyLive*r.live >= r.old || now < r.liveUntil && took > r.quickest+r.excused+2*rampSlack
+	delaysLive := manyLive*r.live >= r.old || now < r.liveUntil && took > r.quickest+2*rampSlack
 	switch {
 	case r.slow == 0:
 	case r.slow >= slowInARow && delaysLive && points > floor:
