@@ -61,11 +61,6 @@ func (p *Points) Add(partition uint32, meter []byte, time int64, values []point.
 	for range p.Fields - len(values) {
 		p.Values = append(p.Values, point.Missing)
 	}
-	p.AddMeter(meter)
-}
-
-// AddMeter appends an id to those of p, and leaves the rest of it as it is.
-func (p *Points) AddMeter(meter []byte) {
 	p.IDs = appendShort(p.IDs, meter)
 	p.IDEnds = append(p.IDEnds, uint32(len(p.IDs)))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
@@ -20,8 +21,14 @@ var errGarbled = errors.New("an abridged entry is malformed, or fails its checks
 // Glossary is a follower's list of the ids that go with its leader's numbers. The zero Glossary is empty. It has to be freed.
 type Glossary struct {
 	identity uint64
-	places   region.Array[uint32] // by number, one more than where its id lies, or 0
-	ids      region.Array[byte]   // each after its length
+	places   region.Array[place] // by number
+	ids      region.Array[byte]
+}
+
+// place says where an id lies. It has no length if that is not known.
+type place struct {
+	at     [4]byte // which needs no padding
+	length uint8
 }
 
 // Restore returns the entry that Record.Abridge was given, and notes the ids that it brings.
@@ -70,21 +77,29 @@ func (g *Glossary) Restore(abridged []byte) ([]byte, error) {
 
 // lookUp replaces some ids with those of the numbers, which it overwrites. It reports whether it has them all.
 func (g *Glossary) lookUp(ids *batch.Points, numbers []uint32) bool {
-	// Shuffled meters miss the cache twice each. In a loop of their own, the first misses overlap.
+	ids.Reset(0)
+	ends, end := slices.Grow(ids.IDEnds, len(numbers))[:len(numbers)], uint32(0)
 	for i, number := range numbers {
 		if int(number) >= g.places.Len() {
 			return false
 		}
-		numbers[i] = *g.places.At(number)
-	}
-	ids.Reset(0)
-	for _, place := range numbers {
-		if place == 0 {
+		p := g.places.At(number)
+		if p.length == 0 {
 			return false
 		}
-		from := g.ids.From(place - 1)
-		ids.AddMeter(from[1 : 1+int(from[0])])
+		end += uint32(p.length)
+		ends[i], numbers[i] = end, binary.LittleEndian.Uint32(p.at[:])
 	}
+	// Meters mostly come in the order in which they were noted, so one move takes many ids.
+	text, starts := ids.IDs, numbers
+	for i := 0; i < len(starts); {
+		from, before := starts[i], uint32(len(text))
+		for i++; i < len(starts) && starts[i]-from == ends[i-1]-before && starts[i]%region.ChunkBytes != 0; {
+			i++
+		}
+		text = append(text, g.ids.From(from)[:ends[i-1]-before]...)
+	}
+	ids.IDs, ids.IDEnds = text, ends
 	return true
 }
 
@@ -99,13 +114,13 @@ func (g *Glossary) note(numbers []uint32, ids *batch.Points) error {
 				return err
 			}
 		}
-		if place, id := g.places.At(number), ids.Meter(i); *place == 0 {
-			at, err := g.ids.Take(1 + len(id))
+		if p, id := g.places.At(number), ids.Meter(i); p.length == 0 {
+			at, err := g.ids.Take(len(id))
 			if err != nil {
 				return err
 			}
-			to := g.ids.From(at)
-			to[0], *place = byte(copy(to[1:], id)), at+1
+			binary.LittleEndian.PutUint32(p.at[:], at)
+			p.length = uint8(copy(g.ids.From(at), id))
 		}
 	}
 	return nil
