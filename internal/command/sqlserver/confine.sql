@@ -20,7 +20,7 @@ BEGIN
     SELECT oid FROM pg_proc
     WHERE provolatile = 'v' AND pronamespace = 'pg_catalog'::regnamespace AND NOT 'internal'::regtype = ANY (proargtypes)
       AND proname NOT IN (
-        'clock_timestamp', 'timeofday', 'random', 'setseed', 'gen_random_uuid', 'set_config', 'current_query',
+        'clock_timestamp', 'timeofday', 'random', 'setseed', 'gen_random_uuid', 'set_config', 'current_query', 'pg_advisory_unlock_all',
         'pg_sleep', 'pg_sleep_for', 'pg_sleep_until', 'pg_is_in_recovery', 'pg_jit_available', 'pg_partition_tree', 'pg_partition_ancestors',
         'pg_database_size', 'pg_relation_size', 'pg_table_size', 'pg_indexes_size', 'pg_total_relation_size', 'pg_sequence_last_value')
   LOOP

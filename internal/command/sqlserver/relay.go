@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -24,11 +26,12 @@ const (
 	farewellTimeout = time.Second
 )
 
-// The kinds of message that the front tells apart.
-const (
-	kindQuery, kindSync, kindFunctionCall, kindFlush = 'Q', 'S', 'F', 'H'
-	kindReady                                        = 'Z'
-)
+// kindReady is that of ReadyForQuery.
+const kindReady = 'Z'
+
+// endings has, for each kind of message that is answered, the kinds that end its answer unless it fails. Those of a Query, a Sync and
+// a FunctionCall end in a ReadyForQuery in any case. The others are Parse, Bind, Describe, Execute and Close.
+var endings = map[byte]string{'Q': "Z", 'S': "Z", 'F': "Z", 'P': "1", 'B': "2", 'D': "Tn", 'E': "CIs", 'C': "3"}
 
 var errMalformed = errors.New("a message's length is wrong")
 
@@ -137,9 +140,8 @@ type statementClock struct {
 	timer *time.Timer
 
 	mu sync.Mutex
-	// owed counts the messages that will each be answered by a ReadyForQuery. open is set if others have followed the last of those.
-	owed int
-	open bool
+	// owed has the endings of the answers that are still to come, in order.
+	owed []string
 }
 
 func newStatementClock(limit time.Duration, ring func()) *statementClock {
@@ -149,28 +151,30 @@ func newStatementClock(limit time.Duration, ring func()) *statementClock {
 }
 
 func (c *statementClock) asked(kind byte) {
-	if kind == kindFlush {
+	if endings[kind] == "" {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.owed == 0 && !c.open {
+	if len(c.owed) == 0 {
 		c.timer.Reset(c.limit)
 	}
-	if c.open = kind != kindQuery && kind != kindSync && kind != kindFunctionCall; !c.open {
-		c.owed++
-	}
+	c.owed = append(c.owed, endings[kind])
 }
 
 func (c *statementClock) answered(kind byte) {
-	if kind != kindReady {
-		return
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.owed = max(0, c.owed-1); c.owed > 0 || c.open {
+	switch {
+	case kind == kindReady: // An error leaves the messages before it unanswered.
+		c.owed = c.owed[slices.Index(c.owed, string(kindReady))+1:]
 		c.timer.Reset(c.limit)
-	} else {
+	case len(c.owed) > 0 && strings.IndexByte(c.owed[0], kind) >= 0:
+		c.owed = c.owed[1:]
+	default:
+		return
+	}
+	if len(c.owed) == 0 {
 		c.timer.Stop()
 	}
 }

@@ -99,6 +99,7 @@ func TestAReaderTouchesNoFileAndChangesNothing(t *testing.T) {
 		t.Errorf("PostgreSQL has the server's WATTSHED_TOKEN: %v", err)
 	}
 	s.expect("DISCARD ALL", "")
+	s.expect("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL", "") // as asyncpg's pool resets a connection
 	s.expect("BEGIN; DECLARE c CURSOR FOR "+byFeeder+"; FETCH 1 FROM c; COMMIT; SELECT random() < 1, to_char(date '2027-01-04', 'Dy')", "F1,6 t,Mon")
 	other.expect(byFeeder, "F1,6 F2,60")
 }
