@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -72,8 +74,12 @@ func connect(a access) (*client.Client, error) {
 	return client.New(config)
 }
 
-func (c *cluster) freshSchema(ctx context.Context) (client.Schema, error) {
-	schema, err := c.api.Schema(ctx)
+// freshSchema may lack the labels, since a scan that names none must not wait for them.
+func (c *cluster) freshSchema(ctx context.Context) (schema client.Schema, _ error) {
+	err := c.api.Call(ctx, http.MethodGet, "/v1/schema?labels=false", nil, &schema)
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status == http.StatusBadRequest {
+		schema, err = c.api.Schema(ctx) // That router has yet to be upgraded.
+	}
 	if err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -80,7 +80,7 @@ func distinctTitles(columns []titled) {
 
 // listColumns sends the table, title, content and name of each column.
 func (s *scan) listColumns() error {
-	schema, err := s.freshSchema(s.ctx)
+	schema, err := s.api.Schema(s.ctx)
 	if err != nil {
 		return err
 	}

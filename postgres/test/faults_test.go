@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -164,4 +165,18 @@ func TestAnswersAreExactOrErrorsBesideFaultsMovesAndGoingCold(t *testing.T) {
 	if t.Logf("the outcomes were %v", outcomes); outcomes["exact"] < 50 {
 		t.Error("too few queries were answered")
 	}
+}
+
+func TestAQueryThatNamesNoLabelDoesWithoutTheLabels(t *testing.T) {
+	w, _, hot := smallWorld(t)
+	// A store that has started anew has yet to open the labels.
+	w.cluster.Process("cold").Kill()
+	w.cluster.Process("s1").Kill()
+	w.must(w.cluster.Process("s1").Start())
+	w.session = connect(t, w.database, "") // The first has kept the schema.
+	since := " WHERE meter = 'a' AND time >= " + literal(hot)
+	localtest.Eventually(t, func() error {
+		rows, err := w.ask("SELECT (SELECT count(*) FROM readings" + since + "), (SELECT sum(load_sum) FROM summaries" + since + ")")
+		return cmp.Or(err, localtest.Contains(spellRows(rows), "20|210"))
+	})
 }

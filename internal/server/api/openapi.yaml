@@ -223,6 +223,7 @@ paths:
       tags: [router]
       summary: What a reader must know to put its questions
       x-scope: read
+      parameters: [{name: labels, in: query, description: "If false, `labels` is empty, and the answer does not wait for the first group or the cold store", schema: {type: boolean, default: true}}]
       responses:
         "200":
           description: The schema

@@ -66,6 +66,7 @@ var urlParameters = map[string]parameters{
 	"GET /v1/edits":      takes("meters_of"),
 	"GET /v1/ticket":     takes("for renew"),
 	"GET /v1/settings":   takes("confirmed"),
+	"GET /v1/schema":     takes("labels"),
 	"GET /v1/load":       takes("span"),
 	pointsPattern:        takes("piece"),
 	"POST /v1/admit":     takes("bytes waited_ms"),

@@ -22,8 +22,12 @@ type schema struct {
 
 func schemaRoute(reader *query.Reader) Route {
 	return Route{"GET /v1/schema", auth.Read, answerJSON(http.StatusOK, func(r *http.Request) (any, error) {
+		f := &readForm{values: r.URL.Query()}
+		withLabels := f.choice("labels", "true", "false") == "true"
 		if _, err := formed(reader.View()); err != nil {
 			return nil, err
+		} else if f.err != nil {
+			return nil, f.err
 		}
 		view, unconfirmed := reader.ConfirmedView(r.Context())
 		settings := &view.Settings
@@ -35,8 +39,11 @@ func schemaRoute(reader *query.Reader) Route {
 		if settings.ColdURL == "" {
 			return s, nil
 		}
+		if s.HotFrom = time.Unix(0, reader.HotFrom()).UTC(); !withLabels {
+			return s, nil
+		}
 		names, err := reader.LabelNames(r.Context())
-		s.Labels, s.HotFrom = append(s.Labels, names...), time.Unix(0, reader.HotFrom()).UTC()
+		s.Labels = append(s.Labels, names...)
 		return s, err
 	})}
 }
