@@ -66,3 +66,8 @@ The job `planted` took over ten minutes. With the bug "follow a leader of anothe
 watchdog's ten minutes of real time. A limit on the simulator's steps did not help: the storm took as few as 5,000 steps in a simulated second, since one frame holds many messages.
 Aiming the trials at forked histories only made the storm more common, in 7 seeds of 12. A trial now fails once its nodes have sent 1 GB. Seventy sound trials sent a median of 22 MB,
 and at most 73. At half that limit, two storms were caught in 5 and 8 s.
+
+## A stand-in that could count only so many calls
+
+`TestQueriesOfTheFleetLeaveTurnsForSmallOnes` once hung until its queries timed out. Its held group noted each call in a channel of 100 places, which the test had stopped reading.
+When 24 queries are released at once, the store may be full, and they ask again. Of 300 runs with 32 threads, 16 had such repeats, and 6 had more calls than the channel took. The group now notes calls only while it is held.

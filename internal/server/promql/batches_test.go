@@ -153,7 +153,10 @@ type heldGroup struct {
 
 func (h heldGroup) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	if group == 2 {
-		h.called <- struct{}{}
+		select {
+		case h.called <- struct{}{}:
+		case <-h.released: // A store that is full is asked again and again, and nobody counts those calls.
+		}
 		<-h.released
 	}
 	return h.Cluster.CallGroup(group, kind, timeout, body...)
