@@ -125,11 +125,12 @@ func (l *lateLife) trickle() {
 }
 
 // deliverFleet sends the first rounds of a full-size group's backlog in order of time, in requests of one round of a collector.
-// Scattered ids fall into 80 partitions.
-func (l *lateLife) deliverFleet(id func(meter uint64) []byte) {
+// Scattered ids fall into 80 partitions. One point in echoEvery comes again in the next batch, unless that is 0.
+func (l *lateLife) deliverFleet(id func(meter uint64) []byte, echoEvery int64) {
 	const collectors, meters, rounds = 120, 5000, 24
 	l.known = annex.NewVacancies(10 * *vacancyBytes)
 	pts, random := &batch.Points{Fields: testFields}, rand.New(rand.NewPCG(1, 2))
+	echoes := &batch.Points{Fields: testFields}
 	for request := range int64(rounds * collectors) {
 		collector := request * 37 % collectors
 		for meter := collector * meters; meter < (collector+1)*meters; meter++ {
@@ -137,12 +138,21 @@ func (l *lateLife) deliverFleet(id func(meter uint64) []byte) {
 			own := id(uint64(meter))
 			pts.Add(uint32(own[0])<<6|uint32(own[1]>>2), own, stamp,
 				[]point.Value{point.FromDecimal(2290+random.Int64N(16), 1), point.FromDecimal(1000+random.Int64N(256), 3), point.FromDecimal(200+random.Int64N(4), 1)})
+			if last := pts.Len() - 1; echoEvery > 0 && random.Int64N(echoEvery) == 0 {
+				echoes.Add(pts.Partitions[last], own, stamp, pts.ValuesOf(last))
+			}
 			if pts.Len() == backlogBatch {
 				l.post(pts)
+				for i, time := range echoes.Times {
+					pts.Add(echoes.Partitions[i], echoes.Meter(i), time, echoes.ValuesOf(i))
+				}
+				echoes.Reset(testFields)
 			}
 		}
 	}
 }
+
+func scatteredID(m uint64) []byte { return fmt.Appendf(nil, "%016x", m*0x9e3779b97f4a7c15) }
 
 // invent sends points of long ids that are each used once.
 func (l *lateLife) invent() {
@@ -176,11 +186,10 @@ func BenchmarkLate(b *testing.B) {
 		{"none", func(*lateLife) {}},
 		{"in order of time", func(l *lateLife) { l.deliver(false) }},
 		{"fleet", func(l *lateLife) {
-			l.deliverFleet(func(m uint64) []byte { return fmt.Appendf(nil, "r%02d/c%04d/%09d", m/50_000, m/5000, m) })
+			l.deliverFleet(func(m uint64) []byte { return fmt.Appendf(nil, "r%02d/c%04d/%09d", m/50_000, m/5000, m) }, 0)
 		}},
-		{"scattered fleet", func(l *lateLife) {
-			l.deliverFleet(func(m uint64) []byte { return fmt.Appendf(nil, "%016x", m*0x9e3779b97f4a7c15) })
-		}},
+		{"scattered fleet", func(l *lateLife) { l.deliverFleet(scatteredID, 0) }},
+		{"fleet with repeats", func(l *lateLife) { l.deliverFleet(scatteredID, 100) }},
 		{"meter by meter", func(l *lateLife) { l.deliver(true) }},
 		{"resent", func(l *lateLife) {
 			l.deliver(false)

@@ -121,6 +121,7 @@ type comparison struct {
 	firsts    []int         // where the points of each meter begin, and where those of the last end
 	stored    []point.Value // what the group has of each, a row after a row
 	under     []uint32      // the partition of each
+	found     []int         // by meter, how many of its points are stored
 	seenBelow []int64       // by meter, that of its vacancy before this batch
 }
 

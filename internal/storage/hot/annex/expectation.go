@@ -50,7 +50,7 @@ func (v *Vacancies) expectAnew(of *vacancy) bool {
 }
 
 // learn takes the stored rows that follow a time, at about a step from each other. A row's place follows from its timestamp, so a
-// later version of a point replaces an earlier one.
+// point's latest version, which comes first, keeps the earlier ones out.
 func (e *expectation) learn(rows *point.Series, after, step int64) {
 	row, _ := slices.BinarySearch(rows.Times, after+1)
 	for ; row < len(rows.Times); row++ {
@@ -58,7 +58,9 @@ func (e *expectation) learn(rows *point.Series, after, step int64) {
 		if place >= expectedRows {
 			return
 		}
-		e[place] = digestOf(rows.Times[row], len(rows.Values), func(field int) point.Value { return rows.Values[field][row] })
+		if e[place] == 0 {
+			e[place] = digestOf(rows.Times[row], len(rows.Values), func(field int) point.Value { return rows.Values[field][row] })
+		}
 	}
 }
 

@@ -21,7 +21,7 @@ type Source struct {
 
 	deep   bool
 	filter *filter // may be nil
-	seen   bool    // the Vacancies have seen its rows, and those of all later sources
+	seen   bool    // the Vacancies have seen its rows
 }
 
 // SourceOf returns the Source of a file.
@@ -66,12 +66,17 @@ func (c *comparison) lookUp(sources []Source, known *Vacancies, numbers []uint32
 	return c.findVacancies(sources, slices.DeleteFunc(inOrder, func(m int) bool { return vacancies[m].repeated }), vacancies, floor)
 }
 
-// findStored takes the stored rows of some meters' points. For a meter with a step it also passes on the rows that follow those.
+// findStored takes the stored rows of some meters' points. A repeat mostly follows soon, so its search ends in one of the last postings.
+// For a meter with a step it also passes on the rows that follow those.
 func (c *comparison) findStored(sources []Source, meters []int, steps []int64, learn func(m int, rows *point.Series)) error {
+	c.found = make([]int, len(c.meters))
 	return c.search(sources, meters, 0, func(m int, s *Source) (from, to int64) {
 		times := c.timesOf(m)
 		if steps[m] > 0 {
 			return max(times[0], s.From), min(times[len(times)-1]+(expectedRows+1)*steps[m], s.To)
+		}
+		if c.found[m] == len(times) {
+			return 0, 0
 		}
 		first, _ := slices.BinarySearch(times, s.From)
 		if end, _ := slices.BinarySearch(times, s.To); first < end && s.filter.admits(c.hashes[m], times[first:end]) {
@@ -114,7 +119,7 @@ func (c *comparison) findVacancies(sources []Source, meters []int, vacancies []*
 // A taker gets some rows of the meter with a number, and reports whether they were of use.
 type taker func(m int, rows *point.Series) (used bool)
 
-// search passes on the rows of some meters, given by their rising numbers, from one source after the other. wanted returns the time
+// search passes on the rows of some meters, given by their rising numbers, from the last source to the first. wanted returns the time
 // for which a meter needs a source. A source is asked only for the meters that do, so one old point does not make the others read all
 // the time in between. The skipped fields of the rows may hold anything.
 func (c *comparison) search(sources []Source, meters []int, skip point.FieldSet, wanted func(m int, s *Source) (from, to int64), take taker) error {
@@ -124,13 +129,14 @@ func (c *comparison) search(sources []Source, meters []int, skip point.FieldSet,
 		all = point.Span{From: min(all.From, from), To: max(all.To, to)}
 	}
 	q := &question{sel: point.Selector{Fields: c.fields, Skip: skip}}
-	for i := range sources {
-		s := &sources[i]
-		if s.seen && (i == 0 || !sources[i-1].seen) {
-			meters = held.Keep(meters, func(m int) bool {
-				from, _ := wanted(m, anySource)
-				return from < c.seenBelow[m]
-			})
+	amongSeen := held.Keep(meters, func(m int) bool {
+		from, _ := wanted(m, anySource)
+		return from < c.seenBelow[m]
+	})
+	for i := range slices.Backward(sources) {
+		s, meters := &sources[i], meters
+		if s.seen {
+			meters = amongSeen
 		}
 		if s.From >= all.To || s.To <= all.From {
 			continue
@@ -202,7 +208,8 @@ func (c *comparison) ask(s *Source, q *question, take taker) error {
 	return err
 }
 
-// take notes the rows of a series that are among the points of meter m, and reports whether there are any.
+// take notes the rows of a series that are among the points of meter m, and reports whether there are any. The first row
+// of a point is its latest, and stands for the others.
 func (c *comparison) take(m int, series *point.Series) (found bool) {
 	skipped, _ := slices.BinarySearch(c.timesOf(m), series.Times[0])
 	for n, row := c.starts[m]+skipped, 0; n < c.starts[m+1] && row < len(series.Times); {
@@ -211,7 +218,10 @@ func (c *comparison) take(m int, series *point.Series) (found bool) {
 			row++
 		case time > c.times[n]:
 			n++
+		case fieldsOf(c.row(n)) != 0:
+			n, row = n+1, row+1
 		default:
+			c.found[m]++
 			for field := range c.fields {
 				c.row(n)[field] = series.Values[field][row]
 			}
