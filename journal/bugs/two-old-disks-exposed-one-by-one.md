@@ -40,3 +40,7 @@ A node reports a disk that had run before it was exposed. It keeps on disk who h
 My first form of that rule gave one old disk a false loss, on seed 11000000001. Control had replaced its member before it knew of the new identity, so one node had two bad members. They must now be on different nodes.
 Listing the disks whenever a member begins to leave would cover the second too. But one old disk beside a dead store would then give a false loss, though the group goes on only once that store is back.
 `TestASurvivorThatProvesOldAfterItsGroupWasRebuiltShowsALoss` and `TestTwoOldDisksShowALossThoughOneIsReplacedAndTheOtherExposedWithoutControl` have planted bugs. The cost is two more revisions of a rebuilt group's record.
+
+**A false loss with one old disk,** on forgetful seed 750000002 at `ff3abfb9`. A retiring store left its groups while it was cut off, and so counted as bad for good. It then returned sound, and exposed the one old disk itself.
+Such a disk is now only presumed bad, and ceases to count once its node reports it as checked. Both reports come when one cut heals, in either order. So a loss that rests on a presumed disk waits 10 s for it, and the old disk stays in the group's record meanwhile, where any later leader finds it.
+A store that stays silent for longer still gives that loss, since nothing shows it sound. `TestOneOldDiskBesideAMemberThatLeftWhileCutOffShowsNoLoss` has a planted bug. The cost is that reads say nothing of such a loss for 10 s more.

@@ -121,6 +121,10 @@ type Unchecked struct {
 	Disks []NodeDisk
 	// Margin is how many of them must prove old for a majority to have been bad at once.
 	Margin int
+	// Presumed has the disks that left the group while nothing could show them sound. Each counts toward the Margin until something does.
+	Presumed []NodeDisk `json:",omitempty"`
+	// Old is a disk that has proved old, and makes a majority only with those.
+	Old uint64 `json:",omitempty"`
 }
 
 // NodeDisk names a disk and its node.

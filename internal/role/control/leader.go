@@ -34,6 +34,8 @@ type leader struct {
 	// turn is held from reading the view until the update drafted against it is applied.
 	turn       *sched.Semaphore
 	leaderless vacancies // guarded by turn
+	// oldSince is when this leader first saw each Unchecked.Old. It is guarded by turn.
+	oldSince map[uint64]time.Duration
 
 	statusTurns, steerTurns sched.Pacer
 	loads                   loadLog
@@ -67,7 +69,7 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 	l := &leader{
 		Service: s, replica: r, machine: m, term: term, listeningSince: now, lastHeard: now,
 		turn: sched.NewSemaphore(s.rt, 1), reports: map[string]heard{}, planner: planner.New(), backupRounds: newBackupRounds(now),
-		scribe: scribe{turn: sched.NewSemaphore(s.rt, 1)},
+		scribe: scribe{turn: sched.NewSemaphore(s.rt, 1)}, oldSince: map[uint64]time.Duration{},
 	}
 	l.planner.Control = s.agent.Control
 	if l.view().Cluster == "" {

@@ -2,7 +2,9 @@ package control
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
@@ -10,6 +12,10 @@ import (
 // A node runs before all its observers have said whether its disk is an old copy. So a group may mend one bad disk from another that is
 // exposed only later. It then never lacks a majority, and nothing shows that both had forgotten a write. The group's record therefore
 // keeps the disks that it was mended from, until their nodes have heard from every observer.
+
+// presumedWait is how long a loss that rests on a silent disk waits for its node. A cut that hid an old disk's observer may have hidden
+// that node too, and the two are then heard at about the same time.
+const presumedWait = 10 * time.Second
 
 // keepUnchecked keeps that record, and declares a loss if most of the group's disks prove to have been bad at once. It reports whether
 // it has changed the group, which must still list the members that have left.
@@ -21,34 +27,60 @@ func (l *leader) keepUnchecked(g *cluster.Group, view *cluster.View, reports map
 	bad := len(g.Members) - len(sound)
 	regrowing := len(g.Unchecked.Disks) > 0 && g.RebuiltAt != 0 && 2*countVoters(g, reports) <= view.Settings.Replicas
 	next, old := stillUnchecked(g, view, reports, bad > 0 || regrowing)
-	if exposed := slices.IndexFunc(g.Members, func(m cluster.Member) bool { return ranOld(m, reports[m.Node]) }); exposed >= 0 {
-		if 2*bad > view.Settings.Replicas && leftBefore(g.Members[exposed], g, view, reports, leader) {
-			old = cmp.Or(old, g.Members[exposed].Disk)
+	known := bad
+	for _, m := range g.Members {
+		if d := (cluster.NodeDisk{Node: m.Node, Disk: m.Disk}); view.Intact(m) && !slices.Contains(sound, m) {
+			if known--; !slices.Contains(next.Presumed, d) {
+				next.Presumed = append(next.Presumed, d)
+			}
+		}
+	}
+	if i := slices.IndexFunc(g.Members, func(m cluster.Member) bool { return ranOld(m, reports[m.Node]) }); i >= 0 {
+		if exposed := g.Members[i]; 2*bad > view.Settings.Replicas && leftBefore(exposed, g, view, reports, leader) && !hasDeclared(g, exposed.Disk) {
+			if next.Old = exposed.Disk; 2*known > view.Settings.Replicas {
+				old = cmp.Or(old, exposed.Disk)
+			}
 		}
 		// One of these may have left already, which only its leader can say.
 		sound = slices.DeleteFunc(sound, func(m cluster.Member) bool { return m.Leaving && reports[m.Node] == nil })
 	}
-	lost := old != 0 && l.declareOld(g, old, view)
-	if bad > 0 {
-		next = mendingFrom(next, sound, max(1, view.Settings.Replicas/2+1-bad), view, reports)
+	if old == 0 && len(next.Presumed) > 0 && l.hasAwaitedPresumed(next.Old) {
+		old = next.Old
 	}
-	if len(next.Disks) == 0 {
+	lost := old != 0 && !hasDeclared(g, old)
+	if lost {
+		// The write may have been of any time that was hot when the disks were copied, and no copy can show that there was none.
+		l.declare(g, cluster.KnownLoss{ID: lossBy(g, old), Until: l.pointsBelow(view), Needed: 1})
+	}
+	if old != 0 || len(next.Presumed) == 0 {
+		next.Old = 0
+	}
+	if bad > 0 {
+		next = mendingFrom(next, sound, max(1, view.Settings.Replicas/2+1-known), view, reports)
+	}
+	if len(next.Disks) == 0 && next.Old == 0 {
 		next = cluster.Unchecked{}
 	}
-	changed = lost || next.Margin != g.Unchecked.Margin || !slices.Equal(next.Disks, g.Unchecked.Disks)
+	changed = lost || !reflect.DeepEqual(next, g.Unchecked)
 	g.Unchecked = next
 	return changed
 }
 
-// declareOld declares the loss that an old disk may have caused, unless that has been done. It reports whether it did.
-func (l *leader) declareOld(g *cluster.Group, disk uint64, view *cluster.View) bool {
-	id := (disk+uint64(g.ID))<<1 | 1
-	if slices.Contains(g.Closed, id) || slices.ContainsFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == id }) {
+// hasAwaitedPresumed reports whether this leader has listened for presumedWait since it learned of an old disk, which may be 0.
+func (l *leader) hasAwaitedPresumed(old uint64) bool {
+	if old == 0 {
 		return false
 	}
-	// The write may have been of any time that was hot when the disks were copied, and no copy can show that there was none.
-	l.declare(g, cluster.KnownLoss{ID: id, Until: l.pointsBelow(view), Needed: 1})
-	return true
+	l.oldSince[old] = cmp.Or(l.oldSince[old], l.rt.Elapsed())
+	return l.rt.Elapsed()-l.oldSince[old] >= presumedWait && l.listened() >= downAfter
+}
+
+// lossBy returns the id of the loss that an old disk may have caused.
+func lossBy(g *cluster.Group, disk uint64) uint64 { return (disk+uint64(g.ID))<<1 | 1 }
+
+func hasDeclared(g *cluster.Group, disk uint64) bool {
+	id := lossBy(g, disk)
+	return slices.Contains(g.Closed, id) || slices.ContainsFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == id })
 }
 
 func ranOld(m cluster.Member, report *cluster.Report) bool {
@@ -86,7 +118,15 @@ func keepsSoundCopy(report *cluster.Report, m cluster.Member) bool {
 
 // stillUnchecked returns what the reports leave of a group's record, and the old disk that has used up its margin, or 0.
 func stillUnchecked(g *cluster.Group, view *cluster.View, reports map[string]*cluster.Report, mending bool) (next cluster.Unchecked, old uint64) {
-	next.Margin = g.Unchecked.Margin
+	next.Margin, next.Old = g.Unchecked.Margin, g.Unchecked.Old
+	for _, d := range g.Unchecked.Presumed {
+		switch report := reports[d.Node]; {
+		case report != nil && report.Disk != 0 && report.Disk != d.Disk: // It was old, or can never be shown sound.
+			next.Margin, old = max(1, next.Margin-1), next.Old
+		case report == nil || report.Disk == 0 || report.Unchecked:
+			next.Presumed = append(next.Presumed, d)
+		}
+	}
 	for _, d := range g.Unchecked.Disks {
 		node, report := view.Node(d.Node), reports[d.Node]
 		afterMending := report != nil && !mending && report.Position.Revision >= g.Revision
@@ -95,6 +135,8 @@ func stillUnchecked(g *cluster.Group, view *cluster.View, reports map[string]*cl
 			if d.Boot == 0 || slices.Contains(report.OldBoots, d.Boot) {
 				if next.Margin == 1 {
 					old = d.Disk
+				} else if next.Margin <= 1+len(next.Presumed) {
+					next.Old = d.Disk
 				}
 				next.Margin = max(1, next.Margin-1)
 			}

@@ -42,7 +42,10 @@ var forgettingBugs = []bug{
 		{"role/control/recover.go", "g.Unchecked = a.unchecked(d.view)", "_ = a"},
 	}},
 	{"a member that left without control was sound", directed(trialFolder, "TestTwoOldDisksShowALossThoughOneIsReplacedAndTheOtherExposedWithoutControl"), []edit{
-		{"role/control/unchecked.go", "old = cmp.Or(old, g.Members[exposed].Disk)", "old = cmp.Or(old)"},
+		{"role/control/unchecked.go", "&& !hasDeclared(g, exposed.Disk)", "&& hasDeclared(g, exposed.Disk)"},
+	}},
+	{"a member that left while it was cut off stays bad", directed(trialFolder, "TestOneOldDiskBesideAMemberThatLeftWhileCutOffShowsNoLoss"), []edit{
+		{"role/control/unchecked.go", "case report == nil || report.Disk == 0 || report.Unchecked:", "default:"},
 	}},
 	{"a crash undoes an exposure", directed("replication/consensus", "TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain"), []edit{
 		{"replication/consensus/exposure.go", "if !m.remembers(mark) {", "if seen.Nonce == m.own.Nonce {"},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 // putTwoDisksBackWhileTheirObserverIsAway returns the member of control that alone has seen them get further. It is kept down.
@@ -102,4 +103,38 @@ func TestTwoOldDisksShowALossThoughNodesRestartBeforeControlHasAnswered(test *te
 			})
 		})
 	}
+}
+
+// The member that has left is heard again, and sound, soon after control has learned of the old disk.
+func TestOneOldDiskBesideAMemberThatLeftWhileCutOffShowsNoLoss(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores, router := t.with(cluster.Store), t.with(cluster.Router)[0]
+		old, leaver, observer := stores[0], stores[1], t.leading(cluster.ControlGroup)
+		t.awaitRecords()
+		disk, image := old.node.Host.Disk(), old.machine.Disk.Copy()
+		mend := t.sever(stores[:1], stores[1:])
+		old.process.Kill()
+		t.Sleep(2 * witnessTime)
+		t.takeDown(observer, true)
+		t.alter(old, func(d *sim.Disk) { d.Restore(image) })
+		mend()
+		t.Sleep(4 * witnessTime)
+		t.addHost("", cluster.Store)
+		mend = t.isolate([]*host{leaver})
+		t.Sleep(2 * witnessTime)
+		t.insist(router, "retiring a store", func() error { return router.node.Agent.Retire(leaver.Name) })
+		if t.Sleep(10 * witnessTime); t.routersView().HoldsReplica(leaver.Name) || old.node.Host.Disk() != disk {
+			t.Fail(errors.New("the store has not left while the old disk ran"))
+		}
+		observer.keptDown--
+		for deadline := t.Elapsed() + recoveryLimit; old.node.Host.Exposure().RanOld != disk; t.Sleep(100 * time.Millisecond) {
+			if t.Elapsed() > deadline {
+				t.Fail(errors.New("the old disk was not exposed late"))
+			}
+		}
+		t.Sleep(3 * time.Second)
+		mend()
+		t.Sleep(time.Minute)
+		t.check("every node", t.noLossDeclared())
+	})
 }
