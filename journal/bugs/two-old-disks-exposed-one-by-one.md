@@ -44,3 +44,5 @@ Listing the disks whenever a member begins to leave would cover the second too. 
 **A false loss with one old disk,** on forgetful seed 750000002 at `ff3abfb9`. A retiring store left its groups while it was cut off, and so counted as bad for good. It then returned sound, and exposed the one old disk itself.
 Such a disk is now only presumed bad, and ceases to count once its node reports it as checked. Both reports come when one cut heals, in either order. So a loss that rests on a presumed disk waits 10 s for it, and the old disk stays in the group's record meanwhile, where any later leader finds it.
 A store that stays silent for longer still gives that loss, since nothing shows it sound. `TestOneOldDiskBesideAMemberThatLeftWhileCutOffShowsNoLoss` has a planted bug. The cost is that reads say nothing of such a loss for 10 s more.
+
+Seed 750000080 then showed another. One store went back twice, the second time while its groups were still mending the first. Its new disk had been listed among those that they were mended from, so one node counted as two. It is no longer listed (`TestADiskThatGoesBackAgainWhileItIsMendedShowsNoLoss`, with a planted bug).

@@ -56,6 +56,10 @@ func (l *leader) keepUnchecked(g *cluster.Group, view *cluster.View, reports map
 		next.Old = 0
 	}
 	if bad > 0 {
+		// A bad member's successor on the same node has its place, so the two can never be a majority.
+		sound = slices.DeleteFunc(sound, func(m cluster.Member) bool {
+			return slices.ContainsFunc(g.Members, func(other cluster.Member) bool { return other.Node == m.Node && !view.Intact(other) })
+		})
 		next = mendingFrom(next, sound, max(1, view.Settings.Replicas/2+1-known), view, reports)
 	}
 	if len(next.Disks) == 0 && next.Old == 0 {

@@ -47,6 +47,9 @@ var forgettingBugs = []bug{
 	{"a member that left while it was cut off stays bad", directed(trialFolder, "TestOneOldDiskBesideAMemberThatLeftWhileCutOffShowsNoLoss"), []edit{
 		{"role/control/unchecked.go", "case report == nil || report.Disk == 0 || report.Unchecked:", "default:"},
 	}},
+	{"a disk is mended from its own successor", directed(trialFolder, "TestADiskThatGoesBackAgainWhileItIsMendedShowsNoLoss"), []edit{
+		{"role/control/unchecked.go", "other.Node == m.Node && !view.Intact(other)", "other.Node == \"\" && !view.Intact(other)"},
+	}},
 	{"a crash undoes an exposure", directed("replication/consensus", "TestAnOldDiskThatCrashesAsItIsExposedIsExposedAgain"), []edit{
 		{"replication/consensus/exposure.go", "if !m.remembers(mark) {", "if seen.Nonce == m.own.Nonce {"},
 	}},

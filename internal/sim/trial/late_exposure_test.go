@@ -138,3 +138,26 @@ func TestOneOldDiskBesideAMemberThatLeftWhileCutOffShowsNoLoss(test *testing.T) 
 		t.check("every node", t.noLossDeclared())
 	})
 }
+
+func TestADiskThatGoesBackAgainWhileItIsMendedShowsNoLoss(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores := t.with(cluster.Store)
+		t.awaitRecords()
+		mendPeers := t.sever(stores[:1], stores[1:]) // so that the mending cannot end
+		t.alter(stores[0], (*sim.Disk).Wipe)
+		t.Sleep(3 * witnessTime)
+		disk, image := stores[0].node.Host.Disk(), stores[0].machine.Disk.Copy()
+		t.restart(stores[:1], time.Second) // so that control sees it get further
+		t.Sleep(3 * witnessTime)
+		mendControl := t.sever(stores[:1], t.with(cluster.Control))
+		t.alter(stores[0], func(d *sim.Disk) { d.Restore(image) })
+		t.Sleep(2 * witnessTime)
+		mendControl()
+		if t.Sleep(2 * witnessTime); stores[0].node.Host.Exposure().RanOld != disk {
+			t.Fail(errors.New("the old disk was not exposed late"))
+		}
+		mendPeers()
+		t.Sleep(6 * witnessTime)
+		t.check("every node", t.noLossDeclared())
+	})
+}
