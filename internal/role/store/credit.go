@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 // Credit is how many points a router may have in flight to a group. The rest wait at its door, where they can be shared out fairly,
@@ -59,6 +60,9 @@ func (c *credit) observe(router string, points int, now time.Duration) {
 		maps.DeleteFunc(c.byRouter, func(_ string, s fadingSum) bool { return now-s.at > callerMemory })
 	}
 }
+
+// spareForCredit falls quickly and rises slowly. At a surge's onset, credit by the last second's time would queue for most of the next.
+func spareForCredit(s *admit.Scheduler) float64 { return min(s.Spare(), s.SpareNow()) }
 
 // grant returns a router's credit, given the part of the store's cores that is spare.
 func (c *credit) grant(router string, spare float64) int {

@@ -176,7 +176,7 @@ func (g *gatherer) commit(calls []call) {
 
 // answer gives each call its part of an entry's outcomes, and its credit.
 func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
-	grants, spare := make([]int, len(calls)), g.scheduler.Spare()
+	grants, spare := make([]int, len(calls)), spareForCredit(g.scheduler)
 	g.mu.Lock()
 	for i, now := 0, g.rt.Elapsed(); err == nil && i < len(calls); i++ {
 		g.credit.observe(calls[i].from, calls[i].points, now)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -185,6 +186,25 @@ func TestCreditKeepsAFullGroupsWaitShortWithAnyNumberOfRouters(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnIdleStoresCreditIsGoneHalfASecondAfterItFills(t *testing.T) {
+	simulateGathering(t, func(r *gatherRig) {
+		fullFrom, credit := r.Elapsed()+time.Second, 0
+		r.scheduler = admit.NewScheduler(r.World, admit.Machine{Idle: func() time.Duration { return min(r.Elapsed(), fullFrom) }})
+		grantBy := func(end time.Duration) int {
+			for ; r.Elapsed() < end; r.Sleep(10 * time.Millisecond) {
+				r.offer(call{entry: entry.Points{Sheets: []byte{0}}.Encode(), points: 1, from: "router", reply: func(reply []byte, _ error) {
+					answer, _ := batch.ReadAnswer(reply)
+					credit = answer.Credit
+				}})
+			}
+			return credit
+		}
+		if idle, full := grantBy(fullFrom), grantBy(fullFrom+time.Second/2); idle != batch.LeastCredit || full != idle/tightLeast {
+			t.Errorf("the credit went from %d to %d", idle, full)
+		}
+	})
 }
 
 func TestARouterThatComesLateGetsAnEqualShare(t *testing.T) {
