@@ -78,17 +78,18 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds())|a.addition()<<additionShift, uint64(a.queued.Milliseconds()))
+	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds())|a.addition()<<additionShift)
+	f.numbers(uint64(uint32(a.queued.Milliseconds())) | flag(a.glossary)<<additionShift)
 	f.numbers(a.saved, a.tally, a.round, a.following, uint64(len(a.lineage)))
 	for _, r := range a.lineage {
 		f.numbers(r.ID, r.Term, r.First)
 	}
 }
 
-// word packs the remark's flags and small fields into one number.
+// word packs the remark's flags and small fields into one number. Bit 10 is not free: programs before format 5 set it.
 func (a remark) word() uint64 {
 	return flag(a.coverSilent) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
-		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | flag(a.glossary)<<10 | a.bulk<<11
+		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | a.bulk<<11
 }
 
 // Programs before cluster format 5 read only the bits of a remark's delay below additionShift.
@@ -130,11 +131,12 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	word := r.Uint()
 	a.coverSilent, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
 	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>11
-	a.willing, a.isolated, a.needsRelief, a.glossary = word>>7&1 != 0, word>>8&1 != 0, word>>9&1 != 0, word>>10&1 != 0
+	a.willing, a.isolated, a.needsRelief = word>>7&1 != 0, word>>8&1 != 0, word>>9&1 != 0
 	delay := r.Uint()
 	a.delay = time.Duration(uint32(delay)) * time.Millisecond
 	a.readAddition(delay >> additionShift)
-	a.queued = time.Duration(uint32(r.Uint())) * time.Millisecond
+	queued := r.Uint()
+	a.queued, a.glossary = time.Duration(uint32(queued))*time.Millisecond, queued>>additionShift&1 != 0
 	a.saved, a.tally, a.round, a.following = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(durable.MaxLineage + 1) {
 		a.lineage = append(a.lineage, durable.Leadership{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
