@@ -14,8 +14,8 @@ import (
 // The postings of a backlog in order of time have one row of each meter. block.Merge would turn to another of them for each row, which
 // mispredicts its branches and misses the cache. So they are merged in slabs: each input is read for a while, and those rows are sorted.
 
-// slabRows is about how many rows the inputs hold together. They should fit in the processor's cache.
-const slabRows = 1 << 12
+// slabRows is about how many rows the inputs hold together, unless each would have under leastShare. They should fit in the processor's cache.
+const slabRows, leastShare = 6 << 10, 64
 
 // rows is some points of any fields. They have their values for those, and then all of mostHidden.
 type rows struct {
@@ -143,14 +143,17 @@ func (m *slabMerge) takeSlab() error {
 	return nil
 }
 
-// topUp gives an input its share of rows that have not been taken, unless it ends before.
+// topUp gives an input its share of rows that have not been taken, unless it ends before. One that still has half is left alone, or the
+// rows of a small posting would be moved for each slab.
 func (m *slabMerge) topUp(in *slabInput) error {
-	if in.taken > 0 {
-		m.spare.reset()
-		m.spare.extend(&in.rows, in.taken, in.Len())
-		in.rows, in.taken, m.spare = m.spare, 0, in.rows
+	share := max(slabRows/len(m.inputs), leastShare)
+	if in.ended || in.Len()-in.taken >= share/2 {
+		return nil
 	}
-	for share := max(slabRows/len(m.inputs), dealFrom/2); !in.ended && in.Len() < share; {
+	m.spare.reset()
+	m.spare.extend(&in.rows, in.taken, in.Len())
+	in.rows, in.taken, m.spare = m.spare, 0, in.rows
+	for !in.ended && in.Len() < share {
 		piece, err := in.Next()
 		if err != nil {
 			return err
