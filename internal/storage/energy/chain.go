@@ -326,7 +326,7 @@ func (n *chain) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
 		after += links[i].Steps
 	}
 	first, last := links[0].Time, links[len(links)-1].Time
-	lacksEarlier, lacksLater := !n.terms.OnlyBreaks || first > sides.From || before < steps, last < of.To || read.To < sides.To || after < steps
+	lacksEarlier, lacksLater := first > sides.From || before < steps, last < of.To || read.To < sides.To || after < steps
 	// While all the readings lie on one side, the meter may have no time in the range.
 	return lacksEarlier && last >= of.From, lacksLater && first < of.To
 }

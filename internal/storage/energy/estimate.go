@@ -55,7 +55,6 @@ func (n *chain) estimate(links []Link) {
 		}
 	}
 	n.markSpells(links)
-	n.markLateReturns(links)
 }
 
 // survey fills the lists of the verdicts, and gives the breaks what they add by themselves.

@@ -65,21 +65,6 @@ func (n *chain) markReturns(links []Link) {
 	}
 }
 
-// markLateReturns marks each later Link that could undo a fall which no short detour explains, however long ago that was.
-func (n *chain) markLateReturns(links []Link) {
-	least, falls := math.Inf(1), n.unanswered
-	for i := 1; i < len(links); i++ {
-		if l := &links[i]; len(falls) > 0 && falls[0] == i {
-			if size, could := n.fallOf(&links[i-1], l); could {
-				least = min(least, size)
-			}
-			falls = falls[1:]
-		} else if l.Verdict == Sound && l.largest() > 0 && 2*l.largest()+tie >= least {
-			l.doubted = true
-		}
-	}
-}
-
 // markNearUnread marks all the Links that a break could, if it lay in the time that could not be read.
 func markNearUnread(r *Remainder) {
 	links := r.Links

@@ -9,9 +9,22 @@ import (
 
 // A chain needs single steps only within the guard of a break. The ends of a run count as breaks, since one may lie just beyond.
 
-// shorten leaves the run with as few Links as give the same energy, whatever comes before and after it. None can be counted yet,
-// since a fall at any earlier time may mark it.
-func (n *chain) shorten() { n.refine() }
+// shorten leaves the run with as few Links as give the same energy, whatever comes before and after it.
+func (n *chain) shorten() {
+	switch run := n.rest.Links[n.run:]; {
+	case n.terms.OnlyBreaks:
+		n.refine()
+	case !hasBreak(run):
+		// The first booking spares most Links their division by the hour.
+		n.bookSoundMiddle()
+		n.refine()
+		n.bookSoundMiddle()
+	default:
+		if n.refine(); n.bookMiddle() {
+			n.refine()
+		}
+	}
+}
 
 // hasBreak reports whether any step between some Links is not known to be sound.
 func hasBreak(links []Link) bool {
@@ -21,6 +34,27 @@ func hasBreak(links []Link) bool {
 		}
 	}
 	return false
+}
+
+// bookSoundMiddle is bookMiddle for a run with no break. One outside it reaches no further than the guard and a day.
+func (n *chain) bookSoundMiddle() {
+	run := n.rest.Links[n.run:]
+	if from, to := middleOf(run, Guard+2, Margin); from+1 < to {
+		for i := from; i < to; i++ {
+			n.book(&run[i-1], &run[i])
+		}
+		n.joinBooked(n.run+from, n.run+to)
+	}
+}
+
+// joinBooked puts one Link in the place of some that have been counted.
+func (n *chain) joinBooked(from, to int) {
+	last := &n.rest.Links[to-1]
+	all := Link{Reading: last.Reading, StillSince: last.StillSince, Verdict: Sound, Guessed: last.Guessed, Booked: true}
+	for i := from; i < to; i++ {
+		all.Steps += n.rest.Links[i].Steps
+	}
+	n.rest.Links = slices.Replace(n.rest.Links, from, to, all)
 }
 
 // refine splits the run's Links by the hour and near its breaks, as far as their readings have been kept. It joins those of an hour that
@@ -99,4 +133,37 @@ func (n *chain) partOf(l *Link, from, to int64) Link {
 	part := linkOf(times[:end], column.Scaled{Integers: integers[:end], Scale: int(l.scale)}, n.Kind.Quantity == point.Net)
 	part.Largest = decimal(largest, int(l.scale)).Float()
 	return part
+}
+
+// bookMiddle counts the Links that lie so deep in the run that nothing outside it bears on them, and reports whether there are any.
+// One Link then stands for those that in turn bear on no others.
+func (n *chain) bookMiddle() bool {
+	run := n.rest.Links[n.run:]
+	from, to := middleOf(run, contextSteps, contextTime)
+	if from >= to {
+		return false
+	}
+	n.copied, n.breaks = append(n.copied[:0], run...), n.breaks[:0]
+	judged := n.copied
+	n.estimate(judged)
+	for i := from; i < to; i++ {
+		n.book(&judged[i-1], &judged[i])
+		run[i].Booked = true
+	}
+	if first, end := middleOf(run[from:to], contextSteps, contextTime); first < end {
+		n.joinBooked(n.run+from+first, n.run+from+end)
+	}
+	return true
+}
+
+// middleOf returns the range of those of some Links that have so many steps, and so much time, on both sides among them.
+func middleOf(links []Link, leastSteps, leastTime int64) (from, to int) {
+	from, to = 1, len(links)
+	for steps := int64(0); from < to && (steps < leastSteps || links[from-1].Time-links[0].Time < leastTime); from++ {
+		steps += links[from].Steps
+	}
+	for steps := int64(0); from < to && (steps < leastSteps || links[len(links)-1].Time-links[to-1].Time < leastTime); to-- {
+		steps += links[to-1].Steps
+	}
+	return from, to
 }
