@@ -41,6 +41,9 @@ func (c *LRU[K, V]) Within(memory *admit.Budget, name string, share float64) {
 	})
 }
 
+// Room returns how much an LRU that is within a Budget could hold now.
+func (c *LRU[K, V]) Room() int64 { return c.budget.Used() + c.budget.Free() }
+
 // Get returns the value of a key, calling load, with no lock held, if it is not kept. Callers that load one key at once get the same value.
 func (c *LRU[K, V]) Get(key K, load func() (value V, cost int64, err error)) (V, error) {
 	if value, kept := c.Peek(key); kept {

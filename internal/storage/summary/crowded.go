@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -21,6 +22,8 @@ const (
 	// A stretch has the pages that begin within stretchBytes, and end at most overhang after that. It costs about as much as two requests
 	// for a page.
 	stretchBytes, overhang = 256 << 10, DayOfTileBytes
+	// With less than leastRoom, a stretch is gone before another list comes to it, and has only cost more than its pages would.
+	leastRoom = 64 << 20
 	// A page is markShare times as large as its marks.
 	markShare = 16
 )
@@ -38,12 +41,12 @@ func (f *File) stretchOf(page span) (_ span, fits bool) {
 	return all, page.end() <= all.end()
 }
 
-// sharesStretches reports whether the view's loads go through the Cache.
-func (v *view) sharesStretches() bool {
-	return v.file.cache.stretches != nil && len(v.sel.Meters) > 0 && v.file.isCrowded()
+// isSharedBy reports whether a selector's loads should go through the Cache.
+func (f *File) isSharedBy(sel *point.Selector) bool {
+	return f.cache.stretches != nil && len(sel.Meters) > 0 && f.isCrowded() && f.cache.stretches.Room() >= f.cache.leastRoom
 }
 
-// joinByStretch is fetcher.join for such a view. A load of several pages is their whole stretch.
+// joinByStretch is fetcher.join for a view that is shared. A load of several pages is their whole stretch.
 func joinByStretch(queue []*load, next load) []*load {
 	next.span = next.pages[0].span
 	if all, fits := next.file.stretchOf(next.span); fits && len(queue) > 0 {
@@ -69,7 +72,7 @@ type stretch struct {
 // keptStretch returns the Cache's stretch of a load, or nil.
 func (l *load) keptStretch() *stretch {
 	all, fits := l.file.stretchOf(l.span)
-	if !fits || !l.sharesStretches() {
+	if !fits || !l.shared {
 		return nil
 	}
 	s, _ := l.file.cache.stretches.Peek(l.file.idOf(all))
@@ -86,7 +89,7 @@ func (l *load) takeKept() bool {
 // the load must make a request of its own.
 func (l *load) fetchShared() (done bool, _ error) {
 	s, cache := l.keptStretch(), l.file.cache
-	if s == nil && len(l.pages) > 1 && l.sharesStretches() {
+	if s == nil && len(l.pages) > 1 && l.shared {
 		s = &stretch{span: l.span, pages: map[int64]*markedPage{}}
 		if !cache.stretches.Keep(l.file.idOf(l.span), s, l.size+2*l.size/markShare) {
 			s = l.keptStretch()

@@ -94,7 +94,8 @@ func TestSharedPagesGiveEachListItsOwnRows(t *testing.T) {
 	file := crowdedFile()
 	for _, kept := range []int64{1, 400 << 10, 100 << 20} {
 		synctest.Test(t, func(t *testing.T) {
-			_, scan := openShared(file, kept)
+			source, scan := openShared(file, kept)
+			source.cache.leastRoom = 0
 			for seed, meters := range []int{1, 2, 30, 500, 3, 2 * crowdedFleet, 500, 1} {
 				sel := randomList(seed, meters)
 				sameRows(t, fmt.Sprint(meters, " meters"), answer(t, scan(sel), sel, false), unshared(t, file, sel))
@@ -142,6 +143,19 @@ func TestALaterListReadsNoPageThatIsKept(t *testing.T) {
 		before := source.requests.Load()
 		if answer(t, scan(some), some, false); source.requests.Load() != before {
 			t.Errorf("it made %d requests", source.requests.Load()-before)
+		}
+	})
+}
+
+func TestASmallCacheIsNotUsed(t *testing.T) {
+	file := crowdedFile()
+	synctest.Test(t, func(t *testing.T) {
+		source, scan := openShared(file, leastRoom-1)
+		sel := randomList(0, 500)
+		answer(t, scan(sel), sel, false)
+		first := source.bytes.Load()
+		if answer(t, scan(sel), sel, false); source.bytes.Load() != 2*first {
+			t.Errorf("a list read %d bytes, and then %d", first, source.bytes.Load()-first)
 		}
 	})
 }

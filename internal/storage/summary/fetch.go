@@ -338,10 +338,12 @@ type view struct {
 	sel  *point.Selector
 	// hourly is set if the tiles' hours give the same answer as their buckets, and checking if both are wanted.
 	hourly, checking bool
+	// shared is set if it reads the Cache's stretches.
+	shared bool
 }
 
 func newView(f *File, sel *point.Selector) *view {
-	return &view{file: f, sel: sel, hourly: (!sel.Flows || f.Unjoined&^sel.Skip == 0) && f.hoursServe(sel)}
+	return &view{file: f, sel: sel, hourly: (!sel.Flows || f.Unjoined&^sel.Skip == 0) && f.hoursServe(sel), shared: f.isSharedBy(sel)}
 }
 
 // leaves appends those that may have a selected meter.
@@ -377,7 +379,7 @@ func (f *fetcher) planTiles(queue []*load, leaf *list) ([]*load, error) {
 		case leaf.hourly && p.tail.size < size:
 			wanted = []wantedPage{{span: p.tail}}
 		}
-		if next := (load{view: leaf.view, pages: wanted, first: string(tile.first)}); len(wanted) == 1 && leaf.sharesStretches() {
+		if next := (load{view: leaf.view, pages: wanted, first: string(tile.first)}); len(wanted) == 1 && leaf.shared {
 			queue = joinByStretch(queue, next)
 		} else {
 			queue = f.join(queue, next)

@@ -48,6 +48,7 @@ type Cache struct {
 	// These are set by ShareWithin.
 	stretches *block.LRU[pageID, *stretch]
 	rt        sched.Runtime
+	leastRoom int64 // the constant, which tests lower
 }
 
 type pageID struct {
@@ -65,7 +66,7 @@ func (c *Cache) Within(memory *admit.Budget, name string, share float64) {
 
 // ShareWithin has lists of meters share the stretches of crowded files, and keeps those in a part of a Budget. It must be called before Open.
 func (c *Cache) ShareWithin(rt sched.Runtime, memory *admit.Budget, name string, share float64) {
-	c.stretches, c.rt = block.NewLRU[pageID, *stretch](0), rt
+	c.stretches, c.rt, c.leastRoom = block.NewLRU[pageID, *stretch](0), rt, leastRoom
 	c.stretches.Within(memory, name, share)
 }
 
