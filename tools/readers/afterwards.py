@@ -3,7 +3,7 @@
 
     WATTSHED=./wattshed tools/readers/afterwards.py [FLAGS OF main.go]
 
-METERS scattered meters report every second for LENGTH seconds to three stores, with a hot retention of a minute and a bucket that takes
+METERS scattered meters report about every second for LENGTH seconds to three stores, with a hot retention of a minute and a bucket that takes
 50 ms. Once all that is cold, 64 clients ask for the sums of 500 meters each. It needs root, and takes up to ten minutes on three CPUs.
 """
 import os
@@ -41,12 +41,14 @@ def case() -> tuple[bool, str]:
     start = (int(time.time()) // WINDOW + 2) * WINDOW
     if start % MERGED + LENGTH + 60 > MERGED:
         start += MERGED - start % MERGED
+    time.sleep(max(0, start - WINDOW - time.time()))
     flags = f"""--url {c.r.url} --start {time.strftime("%FT%TZ", time.gmtime(start))} --duration {LENGTH}s --interval 990ms --batch 5000
         --max-delay 20s --late-share 0 --heat-for 0s --queries 5 --audit-share 0.001"""
     spawn([BIN, "bench", *SHAPE, *flags.split()], DIR + "/bench.log").wait()
     end = start + LENGTH - WINDOW
     rows = c.get("/v1/aggregate", prefix="b", by="meter", from_=(end - WINDOW) * S, to=end * S)[1]["rows"]
     ids = [r["meter"] for r in rows if r["count"] - WINDOW in (0, 1)]  # a few meters report far more often
+    assert ids, Path(DIR, "bench.log").read_text()
     Path(DIR, "ids").write_text("\n".join(ids))
     last_rows = {"meter": ids[:: len(ids) // 50], "from_": (end - WINDOW) * S, "to": end * S}
     assert soon(lambda: all("end" in r for r in c.get("/v1/readings", **last_rows)[1]["rows"]), 300), "the readings did not go cold"
