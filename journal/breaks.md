@@ -127,6 +127,34 @@ The power of the 4,000 now takes 78 to 90 ms for a cold day against 133 to 156, 
 - An hour's answer depends on 53 hours of readings. Each costs about 19 ns, of which three fifths are reading and decoding. Only an index of falls would remove that, with the troubles above.
 - The search for silent meters lists the chosen ones twice, which is 3 to 35% of a past range's time. For a feeder it also makes three calls in turn of one. Where labels choose the meters, the first listing could name those that it has not heard, and mostly spare the second. That might give a sixth, and was not built.
 
+### A fourth attempt
+
+Two costs went. A router that asked often [waited 15 ms for control](interfaces.md#a-router-that-was-its-own-crowd), which only format 6 had brought to energy.
+And a feeder's meters were listed three times, for silent totals and for absent meters. The first listing now names the labelled meters that it has not heard, and the other two cover only those. By itself that took a feeder's cold day from 26 ms to 13, and its hot hour from 4.3 to 2.9.
+
+These are three alternating runs on three cores of a busy machine, built without the profile.
+
+| Register | Feeder: `c330190e` | `8f602b28` | `20ff74d1` | Fleet: `c330190e` | `8f602b28` | `20ff74d1` |
+|---|--:|--:|--:|--:|--:|--:|
+| 400 meters every 15 s: the last hours | 3.0 to 3.3 | 10 to 12 | 9.7 to 12 | 8.7 to 10 | 30 to 36 | 29 to 31 |
+| An hour, two days ago | 2.0 to 3.0 | 17 to 18 | 16 to 17 | 8.9 to 10 | 57 to 63 | 53 to 57 |
+| A hot day | 11 to 15 | 25 to 30 | 23 to 24 | 41 to 56 | 83 to 107 | 68 to 79 |
+| A cold day | 13 to 20 | 42 to 51 | 30 to 32 | 51 to 64 | 83 to 97 | 88 to 92 |
+| 4,000 every 15 minutes: the last hours | 1.3 to 2.0 | 2.5 to 3.1 | 2.3 to 3.1 | 12 | 19 to 20 | 20 to 22 |
+| An hour, two days ago | 1.7 to 2.0 | 4.9 to 5.1 | 2.4 to 4.3 | 14 to 15 | 32 to 34 | 34 to 37 |
+| A hot day | 2.0 to 2.8 | 5.6 to 6.7 | 3.6 to 3.9 | 25 to 30 | 56 | 56 to 60 |
+| A cold day | 11 to 13 | 21 | 13 to 16 | 114 to 127 | 142 to 162 | 137 to 167 |
+| 27 cold days | 55 to 66 | 136 to 154 | 86 to 165 | 1,049 to 1,310 | 939 to 1,085 | 903 to 1,062 |
+
+A power is up to 1.6 times as slow as in `8f602b28`, for its search for absent meters: a feeder's hot hour takes 3.5 to 4.1 ms against 2.1 to 3.1, and the fleet's hot day 23 to 25 against 15 to 16.
+
+**The goal stays missed,** by six to seven times for an hour of 15 s readings. In a profile of that hour, 36% is decoding, 28% the rule, 14% finding and reading pages, and 11% the listings. Neither of these was built:
+
+| Design | What it would give |
+|---|---|
+| A chunk outside the range whose steps all lie within `slack` stands as its four ends, as a cold row does. Its signs and its sum can be had from the coded bits | By that profile about 28 ms for 47, and less with stamps that wander. It must be decoded after all wherever a late point, a delete or an exchange falls within it, so the merge and the pages would need pieces that decode late |
+| A job of upkeep reads each sealed span once, beside the span before, and records the meters that fall in it. Later postings count against the record | The only way to read no day on each side. It needs a new file, a rule for meters that change groups, and a new record for each change of kind |
+
 ## Energy without the first group
 
 That group names the files of facts and exchanges, so every query of energy waited while it had no majority, even in a cluster that had none. Answering with a mark would have billed across unknown exchanges.
@@ -146,6 +174,29 @@ A register that reports every 15 s read 0.8 kWh low for an hour. Its fall was a 
 
 So an hour within a day of a fall is marked if its largest sound step is at least half the fall. Half lets a `net` total's own movement hide in either step. Links now end at each hour and carry their largest step, which summaries already kept.
 The example marks the hours of the fall and of the return, and none between. The 22,000 troubled meters miss by the same 90 MWh. The price is that a query needs the day before its range as well as the day after.
+
+### A return after over a day
+
+That still counts with no mark. In three cases no rule can do better, because the readings at hand are those of a sound meter with one busy hour:
+
+- The fall has expired or been erased, or lies in time that the reader may not see.
+- It came before the first reading that was stored.
+- The register reads high by a sound step, and its fall is yet to come.
+
+Otherwise the evidence is there, and `d84e411e` used it. It marked every step that could undo an earlier fall which no short detour explains, at any distance, and the known script held in both tiers.
+But a return may be as small as any other step, so every meter of every query has to be read back to its first reading. Nor can a store count any step before the router has seen all of that.
+
+| `tools/energycost.py`, ms, one run each, with 44 days of history at most | Before | With the search |
+|---|--:|--:|
+| 4,000 meters: a feeder's last hours | 3.2 | 124 |
+| The fleet's last hours | 18 | 2,048 |
+| The fleet's hot day | 53 | 1,919 |
+| 27 cold days | 816 | 1,647 |
+
+The cost follows the history, so three years would take some 25 times as long again, and every answer about the present would need the cold store. A search that runs out of time marks the whole answer. One unsettled fall of a few Wh would also mark all of a meter's later bills. It was taken back.
+
+A search only behind steps that dwarf the day before would catch the script's 80 kWh, and leave smaller returns. It was not built: stores would have to hold such hours back from their sums, and keep the falls of the time that they have counted.
+The record of falls [above](#a-fourth-attempt), kept for cold time too, would make the whole rule cheap.
 
 ## Wrong guesses
 
