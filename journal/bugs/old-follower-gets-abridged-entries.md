@@ -10,3 +10,5 @@ A new leader took that for a request, at any format. The old follower logged ent
 **Fix.** The request is now bit 32 of the remark's queueing time, which no release has set. Having the leader check the format too would not have covered an old program that starts in a cluster at format 6.
 
 **Test.** `TestAnEarlierProgramsRemarkAsksForNoAbridgedEntries`, and the script.
+
+The glossary, its bit and that test have since been [removed](../bytes-sent.md#measured-on-separate-machines-and-removed).

@@ -35,7 +35,6 @@ type setup struct {
 	programs  string
 	buildOnly bool
 	brief     bool
-	apart     bool
 	// meterBytes is the resident memory for each meter at real speed.
 	meterBytes float64
 }
@@ -55,7 +54,6 @@ func main() {
 	flag.StringVar(&s.profiles, "profiles", "", "existing folder that gets each run's processor profile")
 	flag.StringVar(&s.only, "only", "", "make only one run: fleet, life, or short, which has the windows of tools/scale/main.plan")
 	flag.BoolVar(&s.brief, "brief", false, "end each run after 90 s, before anything goes cold")
-	flag.BoolVar(&s.apart, "apart", false, "have the stores send what they would on separate machines; give such programs a folder of their own")
 	flag.Float64Var(&s.meterBytes, "meter-bytes", 350, "with -only life, the resident bytes for each meter that the first run would give")
 	flag.Parse()
 

@@ -51,9 +51,6 @@ func flushesFaster(speed int) plant.Edit {
 	return plant.Edit{File: "storage/hot/window/window.go", Old: period, New: fmt.Sprint(period, " / ", speed)}
 }
 
-// hostsApart has followers keep glossaries, though they share their leaders' host.
-var hostsApart = plant.Edit{File: "replication/consensus/abridge.go", Old: "return port > 0 &&", New: "return port > len(addr) &&"}
-
 // hoursAsMinutes shortens the spans that the formats and the levels of merging fix. Without that, a fast run would recode what a real one
 // copies, and would never reach the largest blocks. Its day has two hours, so a handover's cost for each meter counts twelve times over.
 var hoursAsMinutes = []plant.Edit{
@@ -148,9 +145,6 @@ func (s *setup) program(p plan) (string, error) {
 		return path, nil
 	}
 	root := filepath.Join(s.source, "internal")
-	if s.apart {
-		p.edits = append(slices.Clip(p.edits), hostsApart)
-	}
 	// An earlier release may lack what an edit is about. A test holds them all against the present sources.
 	edits := slices.DeleteFunc(slices.Clone(p.edits), func(e plant.Edit) bool {
 		_, err := plant.NewTree(root, []plant.Edit{e})

@@ -7,7 +7,7 @@ import (
 )
 
 func TestTheEditsOfTheFastRunStillApply(t *testing.T) {
-	if _, err := plant.NewTree("../../internal", append([]plant.Edit{hostsApart}, hoursAsMinutes...)); err != nil {
+	if _, err := plant.NewTree("../../internal", hoursAsMinutes); err != nil {
 		t.Fatal(err)
 	}
 }

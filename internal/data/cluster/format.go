@@ -92,9 +92,6 @@ const FormatNamedRules Format = 6
 // FormatErasedBelow has, in the record of edits, the end of the time of the deletes that it has dropped.
 const FormatErasedBelow Format = 6
 
-// FormatGlossaries has entries that travel without the ids which a follower has been sent before.
-const FormatGlossaries Format = 6
-
 // FormatStragglers has sheets in which the times of late points have a column of their own.
 const FormatStragglers Format = 6
 

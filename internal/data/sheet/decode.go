@@ -46,7 +46,6 @@ type Sheet struct {
 
 	meters      batch.CodedMeters
 	body        []byte // all between the numbers and the identity
-	idBytes     int    // how much of that its ids take
 	mayOverflow bool   // its column of times has room for one that is negative or too large
 }
 
@@ -126,10 +125,9 @@ func (p *Points) addSheet(d *varint.Reader) {
 		p.addShapes(d, count, shapes)
 	}
 	s.Shapes = p.shapes[len(p.shapes)-shapes:]
-	ids := d.Rest
 	s.meters.Read(d, count)
-	s.body, s.idBytes = body[:len(body)-len(d.Rest)], len(ids)-len(d.Rest)
-	if identity := d.Take(IdentityBytes); identity != nil {
+	s.body = body[:len(body)-len(d.Rest)]
+	if identity := d.Take(8); identity != nil {
 		s.Identity = binary.LittleEndian.Uint64(identity)
 	}
 	p.Sheets = append(p.Sheets, s)

@@ -56,10 +56,7 @@ func (a *applier) run() {
 			sched.Sleep(r.host.Runtime, retryPause)
 		}
 	}
-	r.locked(func() {
-		a.finished = true
-		r.storage.restorer.setOpen(false)
-	})
+	r.locked(func() { a.finished = true })
 	r.changed.Changed()
 }
 

@@ -22,7 +22,6 @@ func (r *Replica) reviewDuty(group *cluster.Group) {
 	changing := func(m cluster.Member) bool { return m.Leaving || !r.isVoter(m.Replica) }
 	in.spare = group != nil && !slices.ContainsFunc(group.Members, changing) && group.Spare(r.host.Name)
 	r.reviewFooting()
-	r.reviewGlossary()
 	in.full, in.outgrown = r.host.full(), r.capacity.footing.outgrown
 	left := r.placer.bid().spare
 	relieves := in.leader.needsRelief && (left.atEase() || in.leader.starved && !left.short()) // It would have a log to replay too.

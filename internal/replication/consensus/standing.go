@@ -41,7 +41,6 @@ type remark struct {
 	crowding    Crowding // how short of memory its node is
 	sought      bool     // from a follower, a caller has just asked it who leads
 	willing     bool     // from a follower, it would take the lead, if only to pass it on
-	glossary    bool     // from a follower, it takes abridged entries
 	shaky       bool     // with a vote, see prover.shaky
 	isolated    bool     // from a leader, it has not heard a majority lately
 	bulk        uint64   // from a leader, the size of its machine
@@ -133,7 +132,7 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.placer.sought()
 		a.willing = !r.disabled() && !r.placer.shunned(r.ticks)
 		a.shaky = m.GetType() == pb.MsgVoteResp && r.prover.shaky()
-		a.bid, a.glossary = r.placer.bid(), r.storage.restorer.wanted
+		a.bid = r.placer.bid()
 		return a
 	}
 	a.needsRelief, a.starved = r.placer.relief.lasts(), r.health.starved

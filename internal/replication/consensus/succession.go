@@ -142,7 +142,6 @@ func (h *Host) lostTouch(addr string) {
 			for _, id := range r.conf().Voting() {
 				if id != r.ID && h.addressOf(r.Group, id) == addr {
 					r.peers.disconnect(id)
-					r.storage.abridger.forget(id)
 					r.recorder.review()
 				}
 			}

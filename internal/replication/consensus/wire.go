@@ -78,15 +78,14 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds())|a.addition()<<additionShift)
-	f.numbers(uint64(uint32(a.queued.Milliseconds())) | flag(a.glossary)<<additionShift)
+	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds())|a.addition()<<additionShift, uint64(a.queued.Milliseconds()))
 	f.numbers(a.saved, a.tally, a.round, a.following, uint64(len(a.lineage)))
 	for _, r := range a.lineage {
 		f.numbers(r.ID, r.Term, r.First)
 	}
 }
 
-// word packs the remark's flags and small fields into one number. Bit 10 is not free: programs before format 5 set it.
+// word packs the remark's flags and small fields into one number.
 func (a remark) word() uint64 {
 	return flag(a.coverSilent) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
 		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | a.bulk<<11
@@ -135,8 +134,7 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	delay := r.Uint()
 	a.delay = time.Duration(uint32(delay)) * time.Millisecond
 	a.readAddition(delay >> additionShift)
-	queued := r.Uint()
-	a.queued, a.glossary = time.Duration(uint32(queued))*time.Millisecond, queued>>additionShift&1 != 0
+	a.queued = time.Duration(uint32(r.Uint())) * time.Millisecond
 	a.saved, a.tally, a.round, a.following = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(durable.MaxLineage + 1) {
 		a.lineage = append(a.lineage, durable.Leadership{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
@@ -197,7 +195,6 @@ func (r *Replica) send(m *pb.Message) {
 	}
 	if m.GetType() == pb.MsgApp {
 		assume(checkOutgoing(m.Entries, r.log, r.lineage.Newest()))
-		m.Entries = r.storage.abridger.entriesFor(m, r.peers.said(m.GetTo()))
 	}
 	h.outbox.mu.Lock()
 	i := slices.IndexFunc(h.outbox.frames, func(f frame) bool { return f.addr == addr })
@@ -247,7 +244,6 @@ func (h *Host) receive(req *rpc.Request) {
 				h.uplink.NoteQueue(a.queued)
 			}
 			h.learnAddress(group, m.GetFrom(), req.From)
-			r.restore(m)
 			r.step(m, a, req.From, age)
 		}
 	})

@@ -11,7 +11,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 )
 
@@ -30,7 +29,6 @@ func appendMessage(sizes ...int) *pb.Message {
 
 func remarkOf(i int) remark {
 	return remark{
-		glossary: i%2 == 0,
 		standing: current, delay: time.Duration(i) * time.Second, cover: behind, coverSilent: i == 0, room: room(i % 3), stuck: i == 1,
 		crowding: Crowding(i % 4), sought: i%3 == 0, willing: i%2 == 0, shaky: i == 1, isolated: i%2 == 1, bulk: uint64(i) << 20,
 		saved: uint64(i), tally: 1 << 40, round: 77, following: 7, lineage: durable.Lineage{{ID: 7, Term: 3, First: 2}},
@@ -59,21 +57,6 @@ func TestAFrameCarriesItsMarkAndMessages(t *testing.T) {
 	})
 	if err != nil || seen != mark || len(got) != len(sent) {
 		t.Errorf("got %d messages and the mark %+v: %v", len(got), seen, err)
-	}
-}
-
-// Such a follower would log an abridged entry, and then pass over its points.
-func TestAnEarlierProgramsRemarkAsksForNoAbridgedEntries(t *testing.T) {
-	const most = 1<<32 - 1
-	for _, delay := range []uint64{most, 1<<64 - 1} { // before format 5, and with its addition
-		var f frame
-		f.numbers(1, uint64(pb.MsgAppResp), 1, 2, 1, 0, 0, 0, 0, 0, 0)
-		f.bytes(nil)
-		f.numbers(uint64(current), 0, 1<<64-1, delay, most, 0, 0, 0, 0, 0)
-		r := varint.Reader{Rest: f.tail}
-		if _, _, a := readMessage(&r); r.Bad || !a.willing || a.glossary {
-			t.Errorf("the remark is read as %+v", a)
-		}
 	}
 }
 
