@@ -18,6 +18,11 @@ func (f *flow) note(amount uint64, delay time.Duration) {
 	}
 }
 
+func (f flow) low() bool {
+	const keptShare = 0.8
+	return f.lately < keptShare*f.usual
+}
+
 func (f flow) plus(other flow) flow { return flow{f.lately + other.lately, f.usual + other.usual} }
 
 // output is the bytes that some leaders propose, and the points that they store.
@@ -30,6 +35,9 @@ func (o output) plus(other output) output {
 // hasFallen reports whether they store much less than usual. They may also do so at the onset of a surge, whose calls hold up their own
 // commits, but then they propose more.
 func (o output) hasFallen() bool {
-	const keptShare, surge = 0.8, 1.1
-	return o.stored.lately < keptShare*o.stored.usual && o.proposed.lately < surge*o.proposed.usual
+	const surge = 1.1
+	return o.stored.low() && o.proposed.lately < surge*o.proposed.usual
 }
+
+// isThrottled reports whether much less than usual even reaches them.
+func (o output) isThrottled() bool { return o.stored.low() && o.proposed.low() }
