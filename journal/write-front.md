@@ -153,3 +153,16 @@ The safe bound takes all of that cost to grow with the points, so it asked for m
 | After the tripling | 0.5 to 2.4 s | 0.7 to 1.6 s |
 
 The second run also had that day's changes to routers and leaders, and other hosts. Its return was worse, since busy leaders had to feed their members. A cluster that has all groups, such as an upgraded one, may still never narrow.
+
+## The busiest leader
+
+The marks of 45 and 65% were for the median leader, on the grounds that a slow host is replaced. But that takes a store that is short of time, so one between the two got no help, and every request waited for it.
+A narrow front now goes by its busiest leader. Three things are left out of that, each by reasoning and not by a run:
+
+| Left out | Why |
+|---|---|
+| What is over 1.5 times the median | A leader that is busy with reads stays so at any width, and the front would take all groups |
+| A newcomer, and a store that is robbed or slow | The first pays double for its meters for a while. The others are about to be replaced |
+| A front of all groups | Narrowing picks the best hosts, and is hard enough to begin |
+
+`TestTheFrontWidensForItsSlowestLeaderButNotWithoutEnd` shows it in the planner's model. It has not run on separate machines. A cluster that has all groups may still never narrow: nothing was tried for that.

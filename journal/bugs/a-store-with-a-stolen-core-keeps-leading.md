@@ -10,4 +10,9 @@
 
 **Test.** `test/fixed/long/store-with-a-stolen-core-keeps-leading.py`.
 
-**It is not wholly fixed.** In alternating runs on a quiet machine, the script held twice at `37932b25` and once had a wait of 6.4 s. At `4694663c` it held once, had a wait of 5.8 s once, and once did not set up. Two leads moved each time, and nothing was refused. The README lists it.
+**That did not wholly fix it.** In alternating runs on a quiet machine, the script held twice at `37932b25` and once had a wait of 6.4 s. At `4694663c` it held once, had a wait of 5.8 s once, and once did not set up. Two leads moved each time, and nothing was refused.
+
+**A second cause.** An heir needed idle time, and upkeep or other programs take all of that. In the simulator the lead then stayed for seconds, and writes were refused.
+A full leader whose [output has fallen](../lost-time-or-more-load.md) now gives way to a member that has time at that moment.
+
+**Its test.** `TestAStolenCoreCostsUnderASecondThoughUpkeepFillsTheOthers`. The script needs six cores, and was not run again. One run in thirty of the simulator still waits for over a second.
