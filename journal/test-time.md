@@ -99,3 +99,19 @@ and its good head is as large as theirs.
 
 Timed one by one, the simulator's 640 tests compute for about 1,900 s with 10 seeds of each kind of trial. The longest are `TestBillsAreExactOrMarked...`, at over 150 s, and
 ten others of 40 to 75 s. `role/query` under the detector now computes for about 1,050 s, and its longest test takes two minutes.
+
+The next run took 36 minutes, on 32 cores that it shared with other work at a load of 50 to 200.
+
+| Job | Took | Computed for |
+|---|--:|--:|
+| `servers`, with a test that hung for 2 minutes | 416 s | 1,725 s |
+| `postgres`, `known` and `relays` | 147 s | 181 s |
+| `server-races` | 146 s | 356 s |
+| `fixed` | 353 s | 578 s |
+| Side by side: `units`, `races`, `lint` | 309, 465, 266 s | 5,017 s |
+| Beside those: `planted`, `trials` | 809, 1,058 s | 11,618 s |
+
+## A trial with little margin
+
+Seed 4 of `TestSendersCatchUpAfterAStopOfAllNodesAtThePeak` must catch up within 30 s. It took 26 s, and then failed after a change that only altered its schedule. Other seeds take 1 s.
+On `995c2db7`, eight other schedules of that seed took 2 to 19 s, against 7 to 19 s for four on the commit that failed. Why that seed is slow was not found, and the test is unchanged.
