@@ -249,7 +249,7 @@ func (v *reviser) record(meter []byte, old, fresh rows) {
 		for field := range (old.valued() | now.valued()).All() {
 			was, is := old.figures(field), now.figures(field)
 			// Values that have only changed places leave the totals as they were.
-			if was != is || sameParts(old, now) && showsOtherValues(old, now, field) {
+			if was != is || sameParts(old, now) && showsOtherValues(old, now, field) || v.judge.contradicts(old, field) {
 				change.Fields = append(change.Fields, trail.Field{Index: field, Old: was, New: is})
 			}
 		}

@@ -176,7 +176,7 @@ func sameFigures(a, b rows, fields point.FieldSet, flows bool) bool {
 }
 
 // showsOtherValues reports whether buckets with the same parts were made of other values of a field. Flows that were made by different
-// kinds differ anyway, so only the readings that both have count then.
+// kinds differ anyway, and are not compared.
 func showsOtherValues(a, b rows, field int) bool {
 	if !sameFigures(a, b, point.FieldSet(0).With(field), false) {
 		return true
@@ -185,11 +185,6 @@ func showsOtherValues(a, b rows, field int) bool {
 		f, g := flowAt(&a.fields[field], i), flowAt(&b.fields[field], j)
 		if f.Known > 0 && g.Known > 0 && f.Quantity == g.Quantity && f != g {
 			return true
-		}
-		for _, end := range f.Ends[:f.Known] {
-			if slices.ContainsFunc(g.Ends[:g.Known], func(r point.Reading) bool { return r.Time == end.Time && r != end }) {
-				return true
-			}
 		}
 	}
 	return false
