@@ -30,7 +30,7 @@ A byte that is not sent saves 9.6 ns between separate machines, and about 1 on o
 
 | Option | Saves, B | Costs on any machine, ns | Verdict |
 |---|--:|--:|---|
-| **A follower keeps a glossary of ids, and restores each entry** | 16.2 | 48 | Kept, between hosts |
+| **A follower keeps a glossary of ids, and restores each entry** | 16.2 | 48 | Built, and [removed](#measured-on-separate-machines-and-removed) |
 | The same for regional ids | About 5 | The same | A tie. Ids under 6 B a point go as they are |
 | **Late points' times get a column of their own** | 1.9, and 1 more from the router and in each log | 0 | Kept |
 | A log with no ids | 16, and 9 in each log | Less than none | Not built. [A lost table would lose points](words.md#ids-numbers-or-both) |
@@ -76,9 +76,9 @@ The command was `wattshed bench --meters 3000000 --interval 1500ms --late-window
 | Scattered | 1,337, 1,486, 1,499 | 1,480, 1,441, 1,424 |
 | Scattered, as if apart | 1,329, 1,496, 1,538 | 1,376, 1,353, 1,331 |
 
-So the glossary costs 45 to 51 ns where bytes are cheap. By the fit above it saves 155 between machines. **That gain is reckoned, and not measured on separate machines.** Hosts on a fast network with cheap bytes pay the cost, and gain only room on their links.
+So the glossary costs 45 to 51 ns where bytes are cheap. By the fit above it saves 155 between machines. That was reckoned, and proved three times too high. Hosts on a fast network with cheap bytes pay the cost, and gain only room on their links.
 
-## Against the goal
+## Against the goal, with the glossary
 
 | Bytes a point | Before | After |
 |---|--:|--:|
@@ -109,3 +109,20 @@ That run met the gate at a fifth of the fleet's size, with a worst p99 of 184 ms
 ## A wrong turn
 
 Four small clusters on four cores, to save time, fell a minute behind. Their late window is 15 s, so their points turned into annexes, and those counts of bytes were useless.
+
+## Measured on separate machines, and removed
+
+`035f565d` ran with the glossary and without, in turn on the same hosts. The heatwave is 140 s of `heat-scattered.plan`, and the figures are the stores' means.
+
+| | With | Without |
+|---|--:|--:|
+| MB sent a second | 6.6, 7.1, 7.0 | 11.7, 11.4, 11.6 |
+| Computing, % | 16.1, 16.9, 17.2 | 14.2, 14.4, 15.4 |
+| Sending, % | 23.1, 24.3, 24.5 | 26.3, 25.9, 24.4 |
+| Bytes of memory a meter | 424, 430, 430 | 372, 369, 377 |
+| `main.plan`, once each: computing; sending, % | 29; 30 | 25; 30 |
+| … its worst window after a store is killed | 20 s | 1.2 s |
+
+So a byte saved is worth 2 ns at each end, not 4.8, and on the hosts where bytes cost most the glossary is a tie at best. With collectors it loses, probably since their meters are shuffled and miss the cache.
+The run of `main.plan` with it was of `57ab2f21`, so it also lacks some fixes to how leads move. In it the slowest host took over a group and could not keep up.
+The glossary had also [lost points in an upgrade](bugs/old-follower-gets-abridged-entries.md) within an hour of being written. `c835c407` removes it, so **a store sends only 4 to 5% fewer bytes than before, and not half.**
