@@ -47,7 +47,7 @@ func TestWhenALeaderPassesTheLeadOn(t *testing.T) {
 		none      = func() []heir { return nil }
 		quick     = only(remark{standing: current, willing: true, sought: true, delay: 30 * ms})
 		idle      = only(remark{standing: current, willing: true, delay: 30 * ms, spare: idleSpare})
-		wary      = only(remark{standing: current, willing: true, delay: stallAfter, bid: bid{wary: true, lastResort: true}})
+		wary      = only(remark{standing: current, willing: true, delay: stallAfter, spare: ampleSpare, bid: bid{wary: true, lastResort: true}})
 		doubtful  = only(remark{standing: current, willing: true, delay: doubtfulDelay})
 		lagging   = only(remark{standing: behind, willing: true})
 		spare     = only(remark{standing: unfit, willing: true, sought: true})
@@ -71,6 +71,7 @@ func TestWhenALeaderPassesTheLeadOn(t *testing.T) {
 		"one that takes in too little":    {in: leadSituation{leading: true, delay: 180 * ms, full: true, crippled: true, throttled: true, heirs: doubtful}, move: giveWay, at: lateTicks},
 		"the same with a late heir":       {in: leadSituation{leading: true, delay: 180 * ms, full: true, crippled: true, throttled: true, heirs: wary}, at: never},
 		"a choked one with a wary heir":   {in: leadSituation{leading: true, delay: 300 * ms, choked: true, heirs: wary}, move: giveWay, at: urgentTicks},
+		"one whose heir has just filled":  {in: leadSituation{leading: true, delay: 250 * ms, choked: true, heirs: only(remark{standing: current, willing: true, delay: 300 * ms, bid: bid{lastResort: true}})}, at: never},
 		"one whose disk stalls on top":    {in: leadSituation{leading: true, delay: stallAfter, full: true, diskDelay: stallAfter, heirs: quick}, move: giveWay, at: urgentTicks},
 		"one whose group has stood still": {state: contender{excusedUntil: resumedTicks}, in: leadSituation{leading: true, delay: 2 * time.Second, heirs: quick}, move: giveWay, at: resumedTicks + urgentTicks - 1},
 		"one whose group stands still":    {in: leadSituation{leading: true, delay: 2 * time.Second, stoodStill: stillTicks, heirs: quick}, at: never},
