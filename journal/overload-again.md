@@ -34,5 +34,7 @@ Three floods with faults at `d5e6bbf3` kept every promise. Nothing was changed f
 
 ## The simulated overloads
 
-At `a8886a70`, seed 112 of 168 fails, and seed 4 has a modest wait of 0.99 s. In both, a leader with 30% to spare takes its link for choked, because its peers are full, and gives them its leads.
-Refusing an heir that is short of time mended both in a trial. But it might keep the lead behind a link that is really choked, on busy hosts.
+At `a8886a70`, seed 112 of 168 failed. A leader took its full peers for a choked link, and gave them its leads. `4dbc0ee8` mended that.
+
+After it, goodput is at least 0.97 in all 168, but seeds 37 and 70 fail: a modest write takes 1.69 and 1.15 s. On an earlier build both moved a lead at the onset, in seed 37 to a full member.
+`decide` doubles a crippled leader's delay, and `relieves` then takes 0.55 s for a stall of over a second. Giving it the plain delay ended both moves on that build. That has not been tried on the present one.
