@@ -133,7 +133,23 @@ func TestAStolenCoreCostsAboutASecondAtThePeak(t *testing.T) {
 	})
 }
 
-// The stores' idle time goes to upkeep, so none seems to have room for another lead. About one run in twenty waits for over a second,
+// Upkeep takes the time that the other stores would have idle, so none seems to have room for another lead.
+func TestAStolenCoreCostsAboutASecondThoughUpkeepFillsTheOthers(t *testing.T) {
+	breadth.FullOnly(t, "each seed takes 3 s")
+	draw := func(w *sim.World) busyPlan {
+		p := drawPeak(w, 3, 8)
+		p.scattered, p.slowHosts, p.upkeep = true, 1, 0.1
+		return p
+	}
+	atThePeak(t, draw, func(b *busySite) {
+		victim := pick(b.World, b.with(cluster.Store)...)
+		core, leads := victim.machine.Core, b.leadsOf(victim)
+		core.Stolen, core.Shared = 0.75, b.Chance(0.5)
+		b.requireAboutASecond(b.pass("stolen", 4), 2*leads) // The spare may win first.
+	})
+}
+
+// This is the same case with a tighter limit. About one run in twenty waits for over a second,
 // as when the victim's ticks come late. So it is most runs that must not.
 func TestAStolenCoreCostsUnderASecondThoughUpkeepFillsTheOthers(t *testing.T) {
 	breadth.FullOnly(t, "each seed takes 3 s")
