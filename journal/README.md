@@ -9,6 +9,14 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | Entry | Question |
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | Where does the main job's time go at full size, on separate machines? |
+| [a-write-stage-by-stage](a-write-stage-by-stage.md) | Where does one write wait, and which of a dozen ways to coordinate it helps? |
+| [bytes-sent](bytes-sent.md) | Which bytes need a store not send, and why did the glossary of ids go? |
+| [uneven-routers](uneven-routers.md) | Why did 60 uneven routers on a few cores fall behind? |
+| [overload-again](overload-again.md) | What still makes an overload outlast its cause? |
+| [lost-time-or-more-load](lost-time-or-more-load.md) | How does a leader tell a stolen core or a slow link from a surge? |
+| [interfaces](interfaces.md) | How long does each interface take, against the releases? |
+| [cold-lists](cold-lists.md) | Why did lists of meters take minutes in short cold windows? |
+| [check-speed-tests](check-speed-tests.md) | Did the work on speed weaken any test? |
 | [cold-store-parts](cold-store-parts.md) | How does the cold store outgrow one host's link? |
 | [a-thousand-machines](a-thousand-machines.md) | Does the brief's cluster hold the gate, and what binds? |
 | [robbed-routers](robbed-routers.md) | What should a node do whose host takes much of its time? |
@@ -47,6 +55,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | Entry | Question |
 |---|---|
 | [late-points](late-points.md) | Where does a point go that is days late, and what does it cost? |
+| [unusual-points](unusual-points.md) | Can a late or resent point cost twice a fresh one? |
 | [annexes-in-the-bucket](annexes-in-the-bucket.md) | How do late points reach the bucket and backups, and come back? |
 | [change-feed](change-feed.md) | How does a consumer get every reading once? |
 | [kafka](kafka.md) | How are Kafka and JSON taken without Telegraf? |

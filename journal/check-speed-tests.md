@@ -26,3 +26,5 @@ The deleted scripts' tests:
 - **History and edits:** `TestHistoryListsItsDoubts`, `TestAReplaceAfterAChangeOfKindListsOnlyTheReadingsThatItChanged`, `TestAReplaceWaitsForAnotherTokensWhileThatGetsCalls`, `TestAnEditorCorrectsItsOwnMetersAndErasesNothing`.
 - **SQL:** `TestExplainShowsWhatIsPushed` (two scripts), `TestTheBudgetOfRowsNamesTheFilterThatWasNotPushed`, `TestAQueryThatNamesNoLabelDoesWithoutTheLabels`, and `TestAReaderTouchesNoFileAndChangesNothing`, which sends asyncpg's reset but does not run asyncpg.
 - **Others:** `TestSpacesInsideTheQuotesOfAnIDNeedAChoice`, `TestNoWorkCountsAsStuckForAnOutageThatHasEnded`, and `TestARouterThatMissedTheRiseOfTheFormatStoresNothingByFormerRules`, which sets the router's format by hand in place of a real upgrade.
+
+The stricter form of the stolen core's trial has since been restored, beside the other.

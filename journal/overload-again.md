@@ -13,7 +13,7 @@ The script's "60% busy" leaves out the kernel's interrupts, which take another 7
 | With the fix of probes | 0.96; 0.90 | 66%; 56% | 20, 18; 18, 9 |
 | `a8886a70`, which also sends followers fewer bytes | 0.90; 1.00; 0.90 | 50%; 55%; 56% | 14, 0; 13, 0; 15, 0 |
 
-In the last three runs the stores took more than the fleet's rate in every 5 s, until it had caught up. So cheaper points did that, and the ramp is unchanged. No run of that build was over 56% busy.
+In the last three runs the stores took more than the fleet's rate in every 5 s, until it had caught up. So cheaper points did that, and the ramp is unchanged. No run of that build was over 56% busy. It had [the glossary](bytes-sent.md#measured-on-separate-machines-and-removed), which has since gone, so the issue stays open.
 
 Live writes still miss the gate meanwhile. The longest in each 5 s was 0.23 to 0.76 s. They wait behind the old points in a full group's log, and only a leader that orders its calls by class could end that.
 
