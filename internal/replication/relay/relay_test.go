@@ -92,7 +92,7 @@ func inCrowd(t *testing.T, test func(*crowd)) {
 func (m *member) write(store int, body string) (answer []byte, err error) {
 	addr := fmt.Sprintf("s%02d", store)
 	for err = ErrLost; errors.Is(err, ErrLost); {
-		if via := m.Choose(timeline.GroupID(store+1), addr, len(body)); via != "" {
+		if via := m.Choose(addr, len(body)); via != "" {
 			answer, err = m.Call(via, addr, 4*time.Second, nil, []byte(body))
 		} else {
 			answer, err = m.endpoint.Call(addr, rpc.KindWrite, 4*time.Second, []byte(body))
@@ -155,6 +155,24 @@ func TestTeamsShareTheirMessages(t *testing.T) {
 	})
 }
 
+// Only every fourth store leads, and each of those leads four groups.
+func TestEachLeaderHasOneRelayInATeamAndEachRelayAsManyLeaders(t *testing.T) {
+	view := viewOf(16, 16, func(int) string { return "" })
+	for i := range 16 {
+		view.Groups = append(view.Groups, cluster.Group{ID: timeline.GroupID(i + 1), Leader: fmt.Sprintf("s%02d", i/4*4)})
+	}
+	var r roster
+	r.update(view, "r00")
+	pairs, relays := map[[2]string]bool{}, map[string]bool{}
+	for _, group := range view.Groups {
+		relay := slices.Collect(r.relaysOf(group.Leader))[0]
+		pairs[[2]string{relay, group.Leader}], relays[relay] = true, true
+	}
+	if len(pairs) != 4 || len(relays) != 4 {
+		t.Errorf("the relays and their leaders are %v", pairs)
+	}
+}
+
 func TestARefusalReachesOnlyItsOwnCall(t *testing.T) {
 	inCrowd(t, func(c *crowd) {
 		c.stores[1].refusal, c.stores[5].refusal = rpc.Errorf(rpc.Overloaded, "full"), &rpc.Error{Code: rpc.NotLeader, Detail: "s07"}
@@ -215,7 +233,7 @@ func TestARelayIsUsedAgainOnceItIsHeard(t *testing.T) {
 			t.Error("the relay has passed on a call from before its pause")
 		}
 		caller.endpoint.Beat().Strike()
-		if via := caller.Choose(4, "s03", 0); via != relay.self {
+		if via := caller.Choose("s03", 0); via != relay.self {
 			t.Errorf("the call goes by %q", via)
 		}
 	})

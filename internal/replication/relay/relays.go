@@ -1,8 +1,8 @@
 // Package relay carries many routers' writes to many stores in few messages.
 //
 // On a small machine a message costs as much as a hundred points. If each of 60 routers calls each leader in each beat, the leaders
-// spend most of their time on messages. So the routers form teams, and each member is the team's relay for some of the groups. A router
-// sends each relay one frame with its calls for those groups, and the relay sends each leader one frame with the whole team's calls.
+// spend most of their time on messages. So the routers form teams, and each member is the team's relay for some of the stores. A router
+// sends each relay one frame with its calls for those stores, and the relay sends each leader one frame with the whole team's calls.
 // The answers come back the same way.
 //
 // A relay looks into no call, and holds nothing that the caller does not. Credit, refusals and the search for a leader all stay with
@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -91,8 +90,8 @@ func (r *Relays) Passed() int64 { return r.passed.Load() }
 // SetRobbed says whether this node's host takes much of its time. It then relays for nobody, since its whole team would wait for it.
 func (r *Relays) SetRobbed(robbed bool) { r.robbed.Store(robbed) }
 
-// Choose returns the relay for a write of some size to a group's leader, which may be this node. It returns "" if the write is to go by itself.
-func (r *Relays) Choose(group timeline.GroupID, store string, size int) (via string) {
+// Choose returns the relay for a write of some size to a store, which may be this node. It returns "" if the write is to go by itself.
+func (r *Relays) Choose(store string, size int) (via string) {
 	if size >= smallCall || store == r.self || !r.endpoint.Beat().IsStriking() {
 		return ""
 	}
@@ -100,7 +99,7 @@ func (r *Relays) Choose(group timeline.GroupID, store string, size int) (via str
 	defer r.mu.Unlock()
 	r.roster.update(r.view(), r.self)
 	now := r.rt.Elapsed()
-	for mate := range r.roster.relaysOf(group) {
+	for mate := range r.roster.relaysOf(store) {
 		switch l := r.link(mate); {
 		case r.isExcused(mate, now):
 		case mate == r.self && r.usable(r.link(store), now):

@@ -17,44 +17,53 @@ const crowdedRouters, crowdedGroups = 16, 64
 type roster struct {
 	view    *cluster.View
 	routers map[string]bool // by address
-	stores  map[string]bool
+	// stores has a rank for each store's address. Those that are to lead a group with current partitions come first, so that each
+	// member of a team gets as many of them.
+	stores map[string]int
 	// team has the addresses of this router's team. It is empty if calls go by themselves.
 	team []string
-	// groups are those with current partitions, in order.
-	groups []timeline.GroupID
 }
 
 func (r *roster) isRouter(addr string) bool { return r.routers[addr] }
-func (r *roster) isStore(addr string) bool  { return r.stores[addr] }
+
+func (r *roster) isStore(addr string) bool {
+	_, is := r.stores[addr]
+	return is
+}
 
 func (r *roster) update(view *cluster.View, self string) {
 	old := r.view
 	if r.view = view; old != nil && old.Revision == view.Revision && old.Timeline.Version() == view.Timeline.Version() {
 		return
 	}
-	r.routers, r.stores, r.team, r.groups = map[string]bool{}, map[string]bool{}, nil, nil
-	for _, node := range view.Nodes {
-		r.routers[node.Addr] = r.routers[node.Addr] || node.Has(cluster.Router)
-		r.stores[node.Addr] = r.stores[node.Addr] || node.Has(cluster.Store)
-	}
-	if !r.routers[self] || view.Format < cluster.FormatRelays {
-		return
-	}
+	groups, leaders := map[timeline.GroupID]bool{}, map[string]bool{}
 	for _, p := range view.Timeline.Current() {
-		r.groups = append(r.groups, p.Group)
+		groups[p.Group] = true
 	}
-	slices.Sort(r.groups)
-	r.groups = slices.Compact(r.groups)
-	r.team = teamOf(self, view.Routers(), len(r.groups))
+	for _, group := range view.Groups {
+		leaders[group.Leader] = leaders[group.Leader] || groups[group.ID]
+	}
+	r.routers, r.stores, r.team = map[string]bool{}, map[string]int{}, nil
+	for _, leads := range [...]bool{true, false} {
+		for _, node := range view.Nodes {
+			r.routers[node.Addr] = r.routers[node.Addr] || node.Has(cluster.Router)
+			if node.Has(cluster.Store) && leaders[node.Name] == leads {
+				r.stores[node.Addr] = len(r.stores)
+			}
+		}
+	}
+	if r.routers[self] && view.Format >= cluster.FormatRelays {
+		r.team = teamOf(self, view.Routers(), len(groups))
+	}
 }
 
-// relaysOf yields the team's members in the order in which they stand for a group.
-func (r *roster) relaysOf(group timeline.GroupID) iter.Seq[string] {
+// relaysOf yields the team's members in the order in which they stand for a store. All its groups share one, so it has as many
+// callers however many it leads.
+func (r *roster) relaysOf(store string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		size := len(r.team)
-		rank, _ := slices.BinarySearch(r.groups, group)
+		size, rank := len(r.team), r.stores[store]
 		for i := range size {
-			// A member that is left out has its groups spread over all the others.
+			// A member that is left out has its stores spread over all the others.
 			skipped := 0
 			if i > 0 {
 				skipped = 1 + (rank/size+i-1)%(size-1)
