@@ -48,6 +48,9 @@ func (r *Router) keepTime() {
 		if next.busy && r.agent.Crowded() {
 			step = max(step, rpc.BeatLength)
 		}
+		if step == rpc.BeatLength && next.large && load.ample && !hurried && r.fewLanes() && !r.agent.HasRelays() && !r.agent.Crowded() {
+			step /= 2
+		}
 		if !r.fewLanes() && !r.agent.HasRelays() {
 			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn.
 		}

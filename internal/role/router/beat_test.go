@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -79,6 +80,39 @@ func TestARouterKeepsThePaceThatALeaderAsksFor(t *testing.T) {
 			t.Errorf("%d calls, and a wait of %v", calls, slowest)
 		}
 	})
+}
+
+func TestLargeRequestsGetHalfABeatWhileAllHaveTimeForIt(t *testing.T) {
+	for _, c := range []struct {
+		points, storesLoad int
+		routerBusy         float64
+		crowded            bool
+		step               time.Duration
+	}{
+		{points: 2400, storesLoad: 30, step: 20 * time.Millisecond},
+		{points: 2400, storesLoad: 50, step: 40 * time.Millisecond},
+		{points: 2400, storesLoad: 30, routerBusy: 0.8, step: 40 * time.Millisecond},
+		{points: 2400, storesLoad: 30, crowded: true, step: 40 * time.Millisecond},
+		{points: 6, storesLoad: 30, step: 40 * time.Millisecond},
+	} {
+		simulate(t, 1, func(r *rig) {
+			const callTime, perSecond = 12 * time.Millisecond, 100
+			r.answerIn(callTime)
+			r.cluster.Credit, r.cluster.Load = 100_000, c.storesLoad*batch.FullLoad/100
+			r.cluster.RouterBusy, r.cluster.TeamIsBusy = c.routerBusy, c.crowded
+			var slowest time.Duration
+			_ = sched.Parallel(r.World, 2*perSecond, 2*perSecond, func(i int) error {
+				r.Sleep(time.Second * time.Duration(i) / perSecond)
+				if _, took := r.write(r.lines(c.points, "amx", 0)); i >= perSecond {
+					slowest = max(slowest, took)
+				}
+				return nil
+			})
+			if _, step := r.NextSending(); step != c.step || slowest > callTime+c.step {
+				t.Errorf("%+v: the step is %v, and a write took %v", c, step, slowest)
+			}
+		})
+	}
 }
 
 func TestBurstsOfScheduledSendersKeepTheBeat(t *testing.T) {

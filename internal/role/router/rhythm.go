@@ -152,6 +152,7 @@ type cue struct {
 	step    time.Duration
 	answers []answer // that a headcount has withheld, and that are now to be given
 	busy    bool     // requests overlap
+	large   bool     // most are not small, so their points cost far more than their calls
 	stop    bool     // the router's task ends
 }
 
@@ -183,7 +184,7 @@ func (h *rhythm) next(calls int, in scene) (c cue) {
 	}
 	h.running = h.idle < idleBeats
 	c.step, c.stop = h.step, !h.running
-	c.busy = h.calm <= calmBeats
+	c.busy, c.large = h.calm <= calmBeats, 2*h.recent.small < h.recent.arrivals
 	if h.count.underWay() {
 		c.step = min(c.step, rpc.BeatLength) // so that the port reads its connections in each beat
 	}
