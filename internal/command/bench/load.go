@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -153,7 +155,11 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l *load) sendBatch(ctx context.Context, collector *client.Client, i int) {
 	batch, body := l.schedule[i], bodies.Get().(*[]byte)
+	taken := time.Now()
 	*body = l.run.fleet.AppendLines((*body)[:0], batch.ID)
+	made := time.Now()
+	var wrote atomic.Int64
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { wrote.Store(int64(time.Since(made))) }})
 	since := l.run.Fleet.Start.Add(batch.Due)
 	if l.run.Saturate {
 		since = time.Now()
@@ -162,6 +168,9 @@ func (l *load) sendBatch(ctx context.Context, collector *client.Client, i int) {
 	result, err := l.write(ctx, collector, body, batch.Replay)
 	now := time.Now()
 	l.outcomes[i] = outcome{wait: now.Sub(since), sent: true}
+	if len(l.schedule) < 1e6 || i%16 == 0 {
+		fmt.Printf("WAIT %d %d %d %d %d %d\n", since.UnixMilli(), taken.Sub(since).Microseconds(), made.Sub(taken).Microseconds(), wrote.Load()/1000, now.Sub(since).Microseconds(), len(*body))
+	}
 	if err != nil {
 		l.outcomes[i].wait = giveUpAfter
 	}

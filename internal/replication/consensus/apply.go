@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -199,7 +200,9 @@ func (a *applier) apply(entry slot) (err error) {
 			r.locked(func() { entry = *r.log.at(r.applied + 1) }) // it may have been carried forward
 		}
 		a.inEntry.Store(true)
+		began := time.Now()
 		result, count, err = r.machine.Apply(data)
+		rival.Time("apply", time.Since(began))
 		a.inEntry.Store(false)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -53,6 +54,9 @@ func (r *Router) keepTime() {
 		}
 		if !r.fewLanes() && !r.agent.HasRelays() {
 			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn.
+		}
+		if k := rival.Knob("step"); k != 0 && step != 0 {
+			step = time.Duration(k) * time.Millisecond
 		}
 		r.step.Store(int64(step))
 		if next.stop {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -45,6 +46,7 @@ type call struct {
 	pace     int           // the pace to put in its answer
 	load     int           // likewise
 	reply    func(answer []byte, err error)
+	came     time.Duration
 }
 
 // timeCall sets how long a write's call waits for others, and the pace in its answer.
@@ -59,6 +61,9 @@ func (s *Store) timeCall(c *call, w *write) {
 		c.hold = beat.PassOnDelay(crowded, s.host.Scheduler.SpareNow() >= stragglersSpare)
 	case s.pacer.isCrowded(now): // Of many routers some are always off the beat, and each of their calls would be an entry.
 		c.hold = beat.PassOnDelay(true, false)
+	}
+	if rival.Knob("nohold") == 1 {
+		c.hold = 0
 	}
 	if crowded {
 		w.replica.ShareRounds()
@@ -87,6 +92,8 @@ type gatherer struct {
 // offer proposes a call, now or with others, and sees that it is answered.
 func (g *gatherer) offer(c call) {
 	var ready []call
+	c.came = g.rt.Elapsed()
+	eagerEntries, joinStep := cmp.Or(rival.Knob("eager"), eagerEntries), cmp.Or(time.Duration(rival.Knob("join"))*time.Millisecond, joinStep)
 	g.mu.Lock()
 	if g.bytes+len(c.entry) > maxGatheredBytes {
 		ready = g.take()
@@ -97,6 +104,8 @@ func (g *gatherer) offer(c call) {
 	}
 	var own []call
 	switch {
+	case c.hold > 0 && rival.Knob("count") > 0 && len(g.calls) >= len(g.credit.byRouter):
+		own = g.take()
 	case c.hold > 0 && !g.tended:
 		g.tend(c.hold)
 	case c.hold == 0 && g.entries < eagerEntries:
@@ -168,7 +177,14 @@ func (g *gatherer) commit(calls []call) {
 		return
 	}
 	joined := joinEntries(calls)
-	answer := func(outcomes []byte, err error) { g.answer(calls, joined, outcomes, err) }
+	began := g.rt.Elapsed()
+	for _, c := range calls {
+		rival.Time("hold", began-c.came)
+	}
+	answer := func(outcomes []byte, err error) {
+		rival.Time("commit", g.rt.Elapsed()-began)
+		g.answer(calls, joined, outcomes, err)
+	}
 	if err := g.propose(joined, answer); err != nil {
 		answer(nil, err)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -51,6 +52,7 @@ type write struct {
 // on the task that brought the call, which has its bytes in the processor's cache, unless it has to wait.
 func (s *Store) serveWrite(req *rpc.Request) {
 	w := &write{request: req, points: decoded.Get().(*sheet.Call)}
+	rival.Time("transit", req.Age())
 	err := s.decode(w)
 	if err == nil {
 		// No scheme can move late points, so the autopilot is not told of them.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -95,6 +96,9 @@ func (b *Beat) PassOnDelay(crowded, hasTime bool) time.Duration {
 // SyncDelay returns how long a sync should wait for the other writes of the present beat.
 func (b *Beat) SyncDelay() time.Duration {
 	now := b.now()
+	if rival.Knob("nosync") == 1 {
+		return 0
+	}
 	if phase := now % BeatLength; phase < 2*step && int64(now) < b.heard.Load() {
 		return step - phase%step
 	}

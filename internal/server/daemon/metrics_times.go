@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/timing"
 )
@@ -18,6 +19,10 @@ func (m metrics) durations(name, help string, h *timing.Histogram, labels promet
 // timeMetrics shows where a request waits: in a call, in the node that answers it, or for that node's disk.
 func timeMetrics(m metrics, endpoint *rpc.Endpoint) {
 	m.durations("sync", "Time that a sync of a file takes.", &disk.Syncs, nil)
+	rival.Times.Range(func(name, h any) bool {
+		m.durations("rival", "Time in a part of the way.", h.(*timing.Histogram), prometheus.Labels{"part": name.(string)})
+		return true
+	})
 	for kind, name := range rpc.TimedKinds {
 		times, labels := endpoint.Times(kind), prometheus.Labels{"call": name}
 		m.durations("call", "Time from this node's call to another's answer.", &times.Asked, labels)

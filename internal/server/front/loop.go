@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
@@ -122,7 +123,7 @@ func (l *loop) run() {
 		}
 		l.countWork(work, hurried)
 		crew = min(l.server.Cores, 1+int(work/readerShare))
-		if !hurried {
+		if !hurried && (rival.Knob("nopause") == 0 || len(visits) > 0) {
 			l.pause(len(visits) > 0)
 		}
 	}
