@@ -168,7 +168,7 @@ func (l *load) sendBatch(ctx context.Context, collector *client.Client, i int) {
 	result, err := l.write(ctx, collector, body, batch.Replay)
 	now := time.Now()
 	l.outcomes[i] = outcome{wait: now.Sub(since), sent: true}
-	if len(l.schedule) < 1e6 || i%16 == 0 {
+	if len(l.schedule) < 1e6 || i%64 == 0 {
 		fmt.Printf("WAIT %d %d %d %d %d %d\n", since.UnixMilli(), taken.Sub(since).Microseconds(), made.Sub(taken).Microseconds(), wrote.Load()/1000, now.Sub(since).Microseconds(), len(*body))
 	}
 	if err != nil {

@@ -94,6 +94,7 @@ func (a *applier) applyUntilTrouble() error {
 		leave := a.troubled() || r.resting()
 		backlog := r.rester.duty == replaying
 		batch = batch[:0]
+		unhurried := !r.leading && r.readers == 0 && r.Group != cluster.ControlGroup
 		// While entries wait here, a leader's proposals reach their bound and it refuses more.
 		paused := crowded && r.checkpointer.saving || a.settling()
 		paused = paused || backlog && a.putsOffReplay()
@@ -103,6 +104,11 @@ func (a *applier) applyUntilTrouble() error {
 		r.mu.Unlock()
 		if leave {
 			return nil
+		}
+		if k := time.Duration(rival.Knob("fapply")) * time.Millisecond; k > 0 && unhurried && len(batch) > 0 && len(batch) < 8 {
+			if wait := r.host.Endpoint.Beat().Until(k); wait < k-5*time.Millisecond {
+				sched.Sleep(r.host.Runtime, wait)
+			}
 		}
 		replay.set(backlog && !a.awaited())
 		// The check comes before each entry, since the work is wasted once the replica rests, and the first entries after an opening are

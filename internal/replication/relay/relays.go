@@ -10,12 +10,14 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -91,7 +93,7 @@ func (r *Relays) Passed() int64 { return r.passed.Load() }
 func (r *Relays) SetRobbed(robbed bool) { r.robbed.Store(robbed) }
 
 // Choose returns the relay for a write of some size to a store, which may be this node. It returns "" if the write is to go by itself.
-func (r *Relays) Choose(store string, size int) (via string) {
+func (r *Relays) Choose(store string, size int, group ...int) (via string) {
 	if size >= smallCall || store == r.self || !r.endpoint.Beat().IsStriking() {
 		return ""
 	}
@@ -99,7 +101,7 @@ func (r *Relays) Choose(store string, size int) (via string) {
 	defer r.mu.Unlock()
 	r.roster.update(r.view(), r.self)
 	now := r.rt.Elapsed()
-	for mate := range r.roster.relaysOf(store) {
+	for mate := range r.roster.relaysOf(store, group...) {
 		switch l := r.link(mate); {
 		case r.isExcused(mate, now):
 		case mate == r.self && r.usable(r.link(store), now):
@@ -154,6 +156,7 @@ func (r *Relays) ask(l *link, leg leg, call awaited, body [][]byte, now time.Dur
 	other, due := call.store, now+linger
 	if leg == toStore {
 		other = call.caller
+		passPhase := cmp.Or(time.Duration(rival.Knob("pass"))*time.Millisecond, passPhase)
 		if until := r.endpoint.Beat().Until(passPhase); until <= passPhase {
 			due = max(due, now+until)
 		}
@@ -233,7 +236,7 @@ func (r *Relays) route(from *link, it item, isStale bool, now time.Duration) (ow
 
 // passAnswer queues a store's answer for its caller.
 func (r *Relays) passAnswer(call awaited, answer item, now time.Duration) {
-	l, due := r.link(call.caller), now+answerHold
+	l, due := r.link(call.caller), now+cmp.Or(time.Duration(rival.Knob("ahold"))*time.Millisecond, answerHold)
 	if l.settle(); l.owed == 0 {
 		due = now
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 )
 
 // Relays cost a write about 10 ms, so they are used only where direct calls would be too many: for a leader from crowdedRouters on,
@@ -59,9 +60,12 @@ func (r *roster) update(view *cluster.View, self string) {
 
 // relaysOf yields the team's members in the order in which they stand for a store. All its groups share one, so it has as many
 // callers however many it leads.
-func (r *roster) relaysOf(store string) iter.Seq[string] {
+func (r *roster) relaysOf(store string, group ...int) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		size, rank := len(r.team), r.stores[store]
+		if rival.Knob("old") == 1 {
+			rank = group[0]
+		}
 		for i := range size {
 			// A member that is left out has its stores spread over all the others.
 			skipped := 0

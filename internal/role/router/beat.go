@@ -49,7 +49,7 @@ func (r *Router) keepTime() {
 		if next.busy && r.agent.Crowded() {
 			step = max(step, rpc.BeatLength)
 		}
-		if step == rpc.BeatLength && next.large && load.ample && !hurried && r.fewLanes() && !r.agent.HasRelays() && !r.agent.Crowded() {
+		if step == rpc.BeatLength && next.large && rival.Knob("old") == 0 && load.ample && !hurried && r.fewLanes() && !r.agent.HasRelays() && !r.agent.Crowded() {
 			step /= 2
 		}
 		if !r.fewLanes() && !r.agent.HasRelays() {
@@ -82,12 +82,19 @@ func (r *Router) untilSending() time.Duration {
 }
 
 // sendEarly lets the lanes send between two beats, in a step that is a part of one.
+func (r *Router) ordered() []*lane {
+	if rival.Knob("order") == 1 {
+		return r.layout.Load().serving
+	}
+	return r.inUse.all()
+}
+
 func (r *Router) sendEarly() {
 	step, beat := time.Duration(r.step.Load()), r.agent.Beat().Number()
 	if step == 0 || step >= rpc.BeatLength {
 		return
 	}
-	for _, l := range r.inUse.all() {
+	for _, l := range r.ordered() {
 		if l.waiting(beat) && r.takeCall() {
 			l.release()
 		}
@@ -124,7 +131,10 @@ func (r *Router) sweep(load storesLoad) (waiting int) {
 // sendInTurn lets as many of the waiting lanes send as the router's cores allow. It begins with the lane whose turn it
 // is, and returns the next such.
 func (r *Router) sendInTurn(turn, waiting int) (next int) {
-	lanes, beat := r.inUse.all(), r.agent.Beat().Number()
+	lanes, beat := r.ordered(), r.agent.Beat().Number()
+	if rival.Knob("order") == 1 {
+		turn = 0
+	}
 	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
 	if r.agent.HasRelays() { // Their calls share messages.
 		spare = max(spare, waiting)

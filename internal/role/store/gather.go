@@ -58,7 +58,7 @@ func (s *Store) timeCall(c *call, w *write) {
 	crowded := c.pace > 1 || relay != ""
 	switch {
 	case w.request.OnBeat():
-		c.hold = beat.PassOnDelay(crowded, s.host.Scheduler.SpareNow() >= stragglersSpare)
+		c.hold = beat.PassOnDelay(crowded, s.host.Scheduler.SpareNow() >= stragglersSpare+float64(rival.Knob("strag"))/100)
 	case s.pacer.isCrowded(now): // Of many routers some are always off the beat, and each of their calls would be an entry.
 		c.hold = beat.PassOnDelay(true, false)
 	}
@@ -87,6 +87,8 @@ type gatherer struct {
 	entries int           // proposed, with no answer
 	tookAt  time.Duration // when it last proposed some
 	credit  credit
+	round   map[string]bool
+	usual   int
 }
 
 // offer proposes a call, now or with others, and sees that it is answered.
@@ -99,7 +101,16 @@ func (g *gatherer) offer(c call) {
 		ready = g.take()
 	}
 	g.calls, g.bytes = append(g.calls, c), g.bytes+len(c.entry)
-	if c.hold == 0 && g.entries < eagerEntries && len(g.credit.byRouter) >= manyRouters {
+	if g.round == nil || g.round[c.from] {
+		g.usual, g.round = len(g.round), map[string]bool{}
+	}
+	g.round[c.from] = true
+	if burst := rival.Knob("burst"); burst > 0 {
+		c.hold = time.Duration(burst) * time.Millisecond
+		if len(g.round) >= g.usual {
+			c.hold = 0
+		}
+	} else if c.hold == 0 && g.entries < eagerEntries && len(g.credit.byRouter) >= manyRouters {
 		c.hold = max(0, g.tookAt+joinStep-g.rt.Elapsed())
 	}
 	var own []call

@@ -2,7 +2,9 @@
 package rival
 
 import (
+	"fmt"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,4 +38,23 @@ func Time(name string, d time.Duration) {
 		h, _ = Times.LoadOrStore(name, new(timing.Histogram))
 	}
 	h.(*timing.Histogram).Add(d)
+	if d > 40*time.Millisecond && name != "hold" && name != "transit" {
+		fmt.Fprintf(os.Stderr, "STALL %d %s %d\n", time.Now().UnixMilli(), name, d.Milliseconds())
+	}
+}
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" && os.Getenv("WATTSHED_RIVALS") != "" {
+		go func() {
+			for gc := 0; ; {
+				if want := Knob("gc"); want != gc {
+					gc = want
+					debug.SetGCPercent(max(100, gc))
+				}
+				began := time.Now()
+				time.Sleep(20 * time.Millisecond)
+				Time("oversleep", time.Since(began)-20*time.Millisecond)
+			}
+		}()
+	}
 }

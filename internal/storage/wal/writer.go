@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -122,6 +123,7 @@ func (w *writer) store(b *batch) bool {
 	if !written || !w.survive(file.Sync()) {
 		return false
 	}
+	rival.Time("wal", w.cfg.Runtime.Elapsed()-began)
 	w.lastSync.Store(int64(w.cfg.Runtime.Elapsed() - began))
 	if b.next != nil {
 		// A finished segment is read by followers that catch up, and those reads gain from read-ahead.

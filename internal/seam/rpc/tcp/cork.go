@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 	"io"
 	"net"
 	"sync"
@@ -46,6 +47,10 @@ func (c *cork) Read(p []byte) (n int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Read(func(fd uintptr) bool {
 		n, errno = transfer(syscall.SYS_READ, fd, p)
+		if n > 0 && rival.Knob("qa") == 1 {
+			var off int32
+			_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), 4, 0)
+		}
 		return errno != syscall.EAGAIN
 	})
 	switch {
