@@ -23,9 +23,10 @@ const (
 // applier is the replica's own task. It opens the machine, applies committed entries to it, and closes it whenever its files have
 // to change.
 type applier struct {
-	r       *Replica
-	inEntry atomic.Bool // the machine's Apply is running
-	replay  replayJob   // belongs to the task
+	r         *Replica
+	inEntry   atomic.Bool // the machine's Apply is running
+	replay    replayJob   // belongs to the task
+	following *admit.Job
 
 	// The replica's lock guards the rest.
 	appliedTerm uint64
@@ -111,6 +112,9 @@ func (a *applier) applyUntilTrouble() error {
 			}
 		}
 		replay.set(backlog && !a.awaited())
+		if class := rival.Knob("fjob"); class > 0 && unhurried && len(batch) > 0 && !replay.running {
+			a.following = r.host.Scheduler.Begin(admit.Class(class), 0)
+		}
 		// The check comes before each entry, since the work is wasted once the replica rests, and the first entries after an opening are
 		// slow.
 		for i := 0; i < len(batch) && a.goesOn(); i++ {
@@ -126,6 +130,8 @@ func (a *applier) applyUntilTrouble() error {
 				break
 			}
 		}
+		a.following.End()
+		a.following = nil
 		clear(batch)
 		if len(batch) == 0 {
 			r.checkpointer.beginIfDue()
@@ -163,6 +169,11 @@ func (r *Replica) YieldInApply() {
 		replay.set(false)
 	}
 	replay.job.Yield()
+	if a := &r.applier; a.following != nil && a.awaited() {
+		a.following.End()
+		a.following = nil
+	}
+	r.applier.following.Yield()
 }
 
 // awaited reports whether a client waits for the machine, or the replica for the end of its entry.

@@ -4,6 +4,7 @@ package rival
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -50,6 +51,9 @@ func init() {
 				if want := Knob("gc"); want != gc {
 					gc = want
 					debug.SetGCPercent(max(100, gc))
+				}
+				if want := max(2, Knob("procs")); runtime.NumCPU() == 1 && want != runtime.GOMAXPROCS(0) {
+					runtime.GOMAXPROCS(want)
 				}
 				began := time.Now()
 				time.Sleep(20 * time.Millisecond)
