@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rival"
 )
 
 // Thread is Machine.Thread for a real process.
@@ -35,6 +37,9 @@ func StandBack() (vacant bool) {
 		return true // An idle core is watching the network.
 	}
 	b.ringAndWait()
+	if rival.Knob("vac") == 1 {
+		cores = min(cores, runtime.NumCPU())
+	}
 	return b.readyTasks() <= cores
 }
 
