@@ -65,3 +65,49 @@ With scattered ids each request then waited for that one store, and some store n
 
 **The shorter step** is the only rival that nears the goal of 40 ms, at 45 to 49. The version that was built took it only while the stores were under 42% busy. At that edge routers went in and out of it, and two of five windows were late, against none.
 It spends a quarter more of a store's time on 12 ms that no gate asks for, and time is what the slow hosts lack.
+
+## At the end
+
+Each pair ran on one set of hosts, at different times, and once. A window counts as late if any generator had a p99 of 250 ms in it. Every audit was clean.
+
+| Plan | Build | Late windows | Wait: half; 99%; worst window's 99%, ms | Stores lost to their hosts | Points a CPU-second |
+|---|---|--:|--:|--:|--:|
+| `heat-scattered.plan` | `8f602b28` | 31 of 156 | 71; 223; 590 | 3.1% | 702,000 |
+| | `29a5d6db` | 9 | 64; 181; 569 | 1.6% | 698,000 |
+| `main.plan` | `8f602b28` | 54 of 58 | 149; 1,122; 2,247 | 6.5% | 189,000 |
+| | `035f565d` with no glossary | 50 | 125; 689; 1,210 | 4.4% | 186,000 |
+| Six minutes of the first, with a pause and a wipe, while a tenth of each server's core is taken | `29a5d6db` | 30 of 36 | 111; 335; 672 | 1.8% besides | 753,000 |
+
+**The hosts were quieter for the new builds, so not all of the gain is theirs.** On these hosts the release did not fall behind either. In the last row a loop at real-time priority took the time, 5 to 35 ms at once, and no write waited over 1.6 s. The release did not run so.
+Of the nine late windows, two are those of the pause and the wipe, and one that of the replacement's start. The last four of the run were late too, and were not traced.
+
+| Stage at the end, ms: half; 90%; 99% | `heat-scattered.plan` | `main.plan`, at `57ab2f21` |
+|---|--:|--:|
+| The upload | 0.9; 11; 22 | 0.2; 0.7; 3.6 |
+| The queue | 0.9; 6.5; 25 | 0.6; 3.3; 22 |
+| Parsing | 0.7; 1.8; 6.0 | 0.1; 0.2; 0.8 |
+| The door | 0.1; 0.2; 27 | 0.2; 22; 248 |
+| Waiting for the step | 17; 36; 45 | 17; 34; 65 |
+| Waiting for the last call | 28; 55; 112 | 95; 183; 359 |
+
+On one quiet machine of 32 cores, `f842d99e` ran alternately with each earlier build for 46 s, with 8 cores for the servers. These are thousands of points a CPU-second.
+
+| Traffic | Earlier | Now |
+|---|--:|--:|
+| 12 million meters' collectors, against `8f602b28` | 561, 602, 617 | 598, 598, 428 |
+| 20 million, in large scattered requests | 875, 986, 1,009 | 983, 988, 817 |
+| 6 million with no `--batch`, against `ace122f` | 251, 321, 336 | 511, 436, 521 |
+| 10 million, in large scattered requests | 242, 311, 303 | 841, 724, 854 |
+
+In the third run of the first two rows the host withheld 213 s, and the collectors missed the gate with 5.2 s. Otherwise a point costs what it did in the release.
+The baseline's bench sends large requests by default, and it has no beat, so its typical wait is 7 to 13 ms against 36 to 60.
+
+## What stands in the way
+
+| Obstacle | The measurement | What would move it |
+|---|---|---|
+| A request waits for the slowest of all stores | In `main.plan` a typical call takes 40 ms, and a request's last one 95 | Fewer stores for each request, which needs stores with twice the room |
+| Slow hosts have as many points as quick ones | Stores have 19 to 54% of their time left. The scheme changed for that only after a kill | Levelling by each host's own speed, before it is full |
+| Messages cost the same however few points they carry | A leader has about 1,300 a second. The slowest host was full at 950, with a fifth of its points | Fewer entries than 57 a second for a full store's groups |
+| An heir has to replay first | Once, a full leader kept a group for 26 s. Its heir was full too, and gave upkeep 31% of its core | Putting upkeep off for such a replay. Not built |
+| The beat | 17 ms of a typical 64 | A shorter step, where a packet is cheap |

@@ -125,4 +125,4 @@ Four small clusters on four cores, to save time, fell a minute behind. Their lat
 
 So a byte saved is worth 2 ns at each end, not 4.8, and on the hosts where bytes cost most the glossary is a tie at best. With collectors it loses, probably since their meters are shuffled and miss the cache.
 The run of `main.plan` with it was of `57ab2f21`, so it also lacks some fixes to how leads move. In it the slowest host took over a group and could not keep up.
-The glossary had also [lost points in an upgrade](bugs/old-follower-gets-abridged-entries.md) within an hour of being written. `c835c407` removes it, so **a store sends only 4 to 5% fewer bytes than before, and not half.**
+The glossary had also [lost points in an upgrade](bugs/old-follower-gets-abridged-entries.md) within an hour of being written. `c835c407` removes it, so **a store sends at most 5% fewer bytes than before, and not half.**
